@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.payledger</groupId>
+    <artifactId>payledger</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>payledger-ledger</artifactId>
+  <description>The ledger's rules and cross-shard protocol: deterministic, with no network, disk or clock.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+    </dependency>
+  </dependencies>
+</project>

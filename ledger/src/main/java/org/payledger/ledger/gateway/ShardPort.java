@@ -1,0 +1,28 @@
+package org.payledger.ledger.gateway;
+
+import java.util.concurrent.CompletableFuture;
+
+/** How a gateway reaches shards and timers. Every future is completed on the gateway's thread, never inline. */
+public interface ShardPort {
+    /** How a shard must handle a frame. */
+    enum Access {
+        /** Through the log. Starts new work, so it is the first to be refused under overload. */
+        START,
+        /** Through the log. Finishes work that has been paid for. */
+        FINISH,
+        /** By the leader, after a quorum round that began after the frame arrived. */
+        READ
+    }
+
+    /**
+     * Delivers a frame of calls to the shard's leader and returns the frame of replies. Frames are idempotent, so the
+     * port may resend them. It fails with {@link Unavailable} when it gives up, which leaves the outcome unknown.
+     */
+    CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
+
+    /** Runs a task on the gateway's thread, after the work that is ready now. This is what batches calls. */
+    void soon(Runnable task);
+
+    /** Runs a task on the gateway's thread after a delay. */
+    void after(long delayMillis, Runnable task);
+}

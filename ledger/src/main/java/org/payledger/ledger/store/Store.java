@@ -1,0 +1,18 @@
+package org.payledger.ledger.store;
+
+/** One replica's state. Reads see every earlier write. The store may keep the arrays that it is given. */
+public interface Store extends StoreReader {
+    void put(Table table, byte[] key, byte[] value);
+
+    void delete(Table table, byte[] key);
+
+    /** Appends a journal record, kept for ever, and returns its position. */
+    long append(byte[] record);
+
+    /**
+     * Tells the store the ledger's time, before the writes of each log entry. A row of an {@linkplain Table#expires
+     * expiring} table that was put when the time was below {@code expiredBeforeMicros} may vanish whenever the store
+     * likes; the shard already ignores it, so replicas need not agree on when. Neither argument ever decreases.
+     */
+    void advance(long nowMicros, long expiredBeforeMicros);
+}

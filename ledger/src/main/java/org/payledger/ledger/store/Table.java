@@ -1,0 +1,38 @@
+package org.payledger.ledger.store;
+
+/** A shard's tables. Stores may record a table's name, so names never change. */
+public enum Table {
+    /** Slot and key hash (18 bytes) to the key's claim. One insert per keyed request; nearly every get misses. */
+    CLAIMS(true),
+    /** Slot and key hash (18 bytes) to the key's result. Used like {@link #CLAIMS}. */
+    RESULTS(true),
+    /** Slot and account id to this shard's sub-account. Read and rewritten by each posting. */
+    ACCOUNTS(false),
+    /** Slot and account id to the other shards that hold a part of the account. Only on its home. */
+    SPANS(false),
+    /** Account id and time to a journal position and balance, for every 32nd entry. Inserted once, read by range. */
+    MARKS(false),
+    /** A transaction's journal position (6 bytes) to what has happened to it since. Mostly recent positions. */
+    STATES(false),
+    /** Slot and key hash to facts that wait for their payment. */
+    PARKED(false),
+    /** Slot and account id of each account that owes. */
+    DEBTS(false),
+    /** Expiry time and position of each open hold. */
+    DEADLINES(false),
+    /** Matters for an operator. */
+    EXCEPTIONS(false),
+    /** Small named values: the shard's own header, rewritten by every log entry, and cluster-wide settings. */
+    REGISTERS(false);
+
+    private final boolean expires;
+
+    Table(boolean expires) {
+        this.expires = expires;
+    }
+
+    /** Whether rows leave by age, as {@link Store#advance} describes. Such rows are never deleted singly. */
+    public boolean expires() {
+        return expires;
+    }
+}

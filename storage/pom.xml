@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.payledger</groupId>
+    <artifactId>payledger</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>payledger-storage</artifactId>
+  <description>A shard's tables and journal on disk.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-ledger</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
