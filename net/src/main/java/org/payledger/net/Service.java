@@ -1,0 +1,13 @@
+package org.payledger.net;
+
+/** Who handles a request. The wire carries the ordinal, so new services go at the end. */
+public enum Service {
+    /** The consensus protocol. */
+    RAFT,
+    /** Evidence for a replica that is coming back. */
+    RECOVERY,
+    /** Frames for a shard's leader. */
+    SHARD,
+    /** Clocks, the cluster map and the state of nodes. */
+    CLUSTER
+}
