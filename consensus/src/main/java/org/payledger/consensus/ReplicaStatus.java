@@ -1,0 +1,37 @@
+package org.payledger.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica knows of itself and its group at one moment.
+ *
+ * @param leader the node that is thought to lead, or {@link #NO_LEADER}
+ * @param members the nodes of the last configuration applied here, in rising order; empty if none is known
+ * @param problem why the replica is halted or rejoining, as a sentence for an operator
+ */
+public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex,
+        @Nullable String problem) {
+    public static final int NO_LEADER = -1;
+
+    /** What a replica is doing. */
+    public enum Phase {
+        /** Its disk is empty, old, damaged or not yet vouched for. It neither votes nor answers. */
+        REJOINING,
+        /** It is a member, but has no leader or is well behind it. */
+        CATCHING_UP,
+        FOLLOWING,
+        /** It leads, and has applied everything that earlier leaders committed. */
+        LEADING,
+        /** It has stopped, and tries again by itself after a pause unless it was closed. */
+        HALTED
+    }
+
+    public ReplicaStatus {
+        members = List.copyOf(members);
+    }
+
+    public boolean caughtUp() {
+        return phase == Phase.FOLLOWING || phase == Phase.LEADING;
+    }
+}
