@@ -1,0 +1,118 @@
+package org.payledger.tools.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/**
+ * Keep-alive HTTP/1.1 connections from one event loop to every node of a cluster. Any thread may send; every callback
+ * runs on the loop, exactly once. Requests wait without bound for a connection until their timeout, so the caller
+ * limits how many it has outstanding.
+ */
+public final class LoadClient implements AutoCloseable {
+    private static final long SWEEP_MILLIS = 25;
+    private static final long BACKOFF_STEP_MILLIS = 10;
+    private static final long MAX_BACKOFF_MILLIS = 100;
+
+    private final EventLoop loop;
+    private final List<NodePool> nodes;
+    private final Future<?> sweeper;
+    private int turn;
+    private boolean closed;
+
+    /** Returns daemon threads on which clients can run. The caller shuts them down. */
+    public static EventLoopGroup newLoops(int threads) {
+        return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("load", true),
+                NioIoHandler.newFactory());
+    }
+
+    public LoadClient(EventLoop loop, LoadSettings settings) {
+        this.loop = loop;
+        List<NodePool> pools = settings.urls().stream().map(url -> new NodePool(loop, url, settings)).toList();
+        nodes = pools;
+        sweeper = loop.scheduleWithFixedDelay(() -> pools.forEach(NodePool::expire), SWEEP_MILLIS, SWEEP_MILLIS,
+                MILLISECONDS);
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    /** Sends once, to a node that has not just failed. */
+    public void send(Request request, Consumer<Response> done) {
+        onLoop(() -> pick().submit(new Attempt(request, 1, System.nanoTime(), done)));
+    }
+
+    /** Sends once, to the node with this index in the settings' URLs. */
+    public void sendTo(int node, Request request, Consumer<Response> done) {
+        onLoop(() -> nodes.get(node).submit(new Attempt(request, 1, System.nanoTime(), done)));
+    }
+
+    /** Sends to one node after another until an answer is not retryable, or {@code patience} has run out. */
+    public void sendRetrying(Request request, Duration patience, Consumer<Response> done) {
+        long giveUpNanos = System.nanoTime() + patience.toNanos();
+        onLoop(() -> attempt(request, 1, giveUpNanos, done));
+    }
+
+    /** {@link #sendRetrying} for callers that wait. */
+    public CompletableFuture<Response> call(Request request, Duration patience) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        sendRetrying(request, patience, answer::complete);
+        return answer;
+    }
+
+    private void attempt(Request request, int number, long giveUpNanos, Consumer<Response> done) {
+        pick().submit(new Attempt(request, number, System.nanoTime(), response -> {
+            if (!response.retryable() || closed || System.nanoTime() - giveUpNanos > 0) {
+                done.accept(response);
+            } else {
+                long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * number);
+                loop.schedule(() -> attempt(request, number + 1, giveUpNanos, done), backoffMillis, MILLISECONDS);
+            }
+        }));
+    }
+
+    /** Takes nodes in turn, but passes over one that has just failed or is far behind the next. */
+    private NodePool pick() {
+        NodePool chosen = nextUp();
+        NodePool other = nodes.get(turn);
+        return other.up() && chosen.outstanding() > 4 * other.outstanding() + 64 ? other : chosen;
+    }
+
+    private NodePool nextUp() {
+        for (int tried = 1;; tried++) {
+            NodePool node = nodes.get(turn);
+            turn = (turn + 1) % nodes.size();
+            if (node.up() || tried > nodes.size()) {
+                return node;
+            }
+        }
+    }
+
+    private void onLoop(Runnable task) {
+        if (loop.inEventLoop()) {
+            task.run();
+        } else {
+            loop.execute(task);
+        }
+    }
+
+    /** Ends every connection. Outstanding requests get {@link Response#NO_ANSWER}. */
+    @Override
+    public void close() {
+        sweeper.cancel(false);
+        onLoop(() -> {
+            closed = true;
+            nodes.forEach(NodePool::close);
+        });
+    }
+}
