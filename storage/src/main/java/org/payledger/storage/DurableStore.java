@@ -1,0 +1,54 @@
+package org.payledger.storage;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.store.Store;
+
+/**
+ * One replica's store on disk. One thread at a time calls it, unless a method says otherwise. Damage is thrown as
+ * {@link DamagedStore}, and a failing or full disk as {@link java.io.UncheckedIOException}; either may surface at a
+ * later call than the one that caused it. After one, close the store.
+ *
+ * <p>A <b>checkpoint directory</b> is flat and holds only immutable files, hard-linked from the store, so it must be
+ * on the store's file system. A file's name fixes its contents, in every store and for ever, so a copier may skip the
+ * names that it already has. The caller owns the directory and may rename or delete it, or add files of its own.
+ */
+public interface DurableStore extends Store, AutoCloseable {
+    /** The log index of the last finished checkpoint or restore; 0 for a new store. Any thread may ask. */
+    long checkpointIndex();
+
+    /**
+     * Makes everything written so far durable, as the state at a log index, and links it into {@code directory},
+     * which is created if it is missing. Returns at once; later writes are not included. Checkpoints finish in order,
+     * on a background thread.
+     */
+    CompletableFuture<Void> checkpoint(long logIndex, Path directory);
+
+    /**
+     * Like {@link #checkpoint}, but the copy holds log index 0 and does not become the state at which this store
+     * opens. So it may be taken in the middle of a log entry, as a backup does.
+     */
+    CompletableFuture<Void> export(Path directory);
+
+    /**
+     * Replaces the whole state with a checkpoint directory's, atomically and durably, after checking every file that
+     * the store does not already hold. The directory is left as it is. Open views keep the old state.
+     */
+    void restore(Path directory);
+
+    /** The state as it is now, for another thread to read. Cheap. Close it soon: it pins memory and files. */
+    StoreView view();
+
+    /**
+     * Whether background work is falling behind, so that new work should be refused. Writes are still accepted, and
+     * block only if they keep coming. Any thread may ask.
+     */
+    boolean congested();
+
+    /** Any thread may ask. */
+    StoreUsage usage();
+
+    /** Drops whatever was written after the last checkpoint, as a crash would. */
+    @Override
+    void close();
+}
