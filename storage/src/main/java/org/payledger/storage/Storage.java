@@ -1,12 +1,13 @@
 package org.payledger.storage;
 
 import java.nio.file.Path;
+import org.payledger.storage.rocks.RocksStorage;
 
 /** A node's stores, with the memory budget and the background threads that they share. Thread-safe. */
 public interface Storage extends AutoCloseable {
-    /** @param memoryBytes the budget for the write buffers and caches of all stores together */
+    /** Starts the engine, with a budget for the write buffers and caches of all stores together. */
     static Storage create(long memoryBytes) {
-        throw new UnsupportedOperationException("no engine for " + memoryBytes);
+        return new RocksStorage(memoryBytes);
     }
 
     /**
