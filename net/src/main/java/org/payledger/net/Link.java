@@ -1,0 +1,134 @@
+package org.payledger.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What both ends of a connection share: reading messages, and gathering the messages that many threads send into one
+ * write. Only {@link #send} may be called from outside the link's event loop.
+ */
+abstract class Link extends ByteToMessageDecoder {
+    private static final int WRITE_BYTES = 256 << 10;
+
+    final EventLoop loop;
+    /** Null until the handshake is done. */
+    @Nullable
+    Channel channel;
+    long lastReadNanos = System.nanoTime();
+    long lastWriteNanos = lastReadNanos;
+    private final Queue<Message> outbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean flushDue = new AtomicBoolean();
+    private final Runnable flush = this::flush;
+    private final List<Message> batch = new ArrayList<>();
+    private boolean closed;
+
+    Link(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    abstract void opened(int node);
+
+    abstract void received(Message message);
+
+    /** Called once for each run of sent bytes that has left this process, or never will. */
+    abstract void released(int bytes);
+
+    /** Called once, when the link is no longer of use. */
+    abstract void closed(@Nullable Throwable cause);
+
+    final void send(Message message) {
+        outbox.add(message);
+        if (flushDue.compareAndSet(false, true)) execute(flush);
+    }
+
+    /** Returns false if the network has been closed. */
+    final boolean execute(Runnable task) {
+        try {
+            loop.execute(task);
+            return true;
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+
+    final boolean isClosed() {
+        return closed;
+    }
+
+    final void close(@Nullable Throwable cause) {
+        if (closed) return;
+        closed = true;
+        if (channel != null) channel.close();
+        flush();
+        closed(cause);
+    }
+
+    private void flush() {
+        flushDue.set(false);
+        if (closed) {
+            for (Message message; (message = outbox.poll()) != null;)
+                released(message.size());
+        } else if (channel != null) {
+            while (!outbox.isEmpty())
+                writeBatch(channel);
+            lastWriteNanos = System.nanoTime();
+            channel.flush();
+        }
+    }
+
+    private void writeBatch(Channel to) {
+        int size = 0;
+        for (Message message; size < WRITE_BYTES && (message = outbox.poll()) != null; size += message.size()) {
+            batch.add(message);
+        }
+        ByteBuf out = to.alloc().ioBuffer(size);
+        for (Message message : batch)
+            message.writeTo(out);
+        batch.clear();
+        int written = size;
+        to.write(out).addListener(_ -> released(written));
+    }
+
+    @Override
+    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof Handshake.Done(int node))) return;
+        channel = context.channel();
+        lastReadNanos = System.nanoTime();
+        if (closed) {
+            context.close();
+        } else {
+            opened(node);
+            flush();
+        }
+    }
+
+    @Override
+    protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        lastReadNanos = System.nanoTime();
+        for (Message message; !closed && (message = Message.readFrom(in)) != null;)
+            received(message);
+        if (closed) in.skipBytes(in.readableBytes());
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        close(null);
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close(cause);
+        context.close();
+    }
+}
