@@ -1,0 +1,90 @@
+package org.payledger.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a {@link LedgerClient}. */
+public final class ClientBuilder {
+    private static final Pattern PRINTABLE = Pattern.compile("[!-~]+");
+
+    private final List<URI> urls;
+    private final String apiKey;
+    private @Nullable SSLContext tls;
+    private @Nullable WebhookSigner signer;
+    private Duration timeout = Duration.ofSeconds(30);
+    private Duration attemptTimeout = Duration.ofSeconds(3);
+    private int connections = 16;
+    private int maxPending = 100_000;
+
+    ClientBuilder(List<URI> urls, String apiKey) {
+        this.urls = urls;
+        this.apiKey = apiKey.strip();
+        if (!PRINTABLE.matcher(this.apiKey).matches()) {
+            throw new IllegalArgumentException("an API key is printable ASCII without spaces");
+        }
+    }
+
+    /** Trusts only the authority in this PEM file. By default the JVM's authorities are trusted. */
+    public ClientBuilder trust(Path caFile) {
+        tls = Tls.trusting(caFile);
+        return this;
+    }
+
+    /** The secret that signs {@linkplain LedgerClient#report notifications}. */
+    public ClientBuilder webhookSecret(String secret) {
+        signer = new WebhookSigner(secret);
+        return this;
+    }
+
+    /** How long a call may take, retries included. The default is 30 seconds. */
+    public ClientBuilder timeout(Duration timeout) {
+        this.timeout = positive(timeout);
+        return this;
+    }
+
+    /** How long a node may stay silent before another is tried. The default is 3 seconds; retries get up to 4x. */
+    public ClientBuilder attemptTimeout(Duration attemptTimeout) {
+        this.attemptTimeout = positive(attemptTimeout);
+        return this;
+    }
+
+    /** How many batches of writes may be on their way at once. The default is 16. */
+    public ClientBuilder connections(int connections) {
+        if (connections < 1) throw new IllegalArgumentException("connections must be at least 1");
+        this.connections = connections;
+        return this;
+    }
+
+    /** How many writes may be unanswered. Further ones are unsent, and unknown at once. The default is 100,000. */
+    public ClientBuilder maxPending(int maxPending) {
+        if (maxPending < 1) throw new IllegalArgumentException("maxPending must be at least 1");
+        this.maxPending = maxPending;
+        return this;
+    }
+
+    public LedgerClient build() {
+        Transport transport = new Transport(urls, tls, attemptTimeout);
+        Map<String, String> bearer = Map.of("Authorization", "Bearer " + apiKey);
+        Batcher writes = new Batcher(transport, "/v1/batch", "requests", body -> bearer, connections, maxPending);
+        return new LedgerClient(transport, bearer, writes, signer == null ? null : signed(transport, signer), timeout);
+    }
+
+    private Batcher signed(Transport transport, WebhookSigner with) {
+        return new Batcher(transport, "/v1/notifications/batch", "notifications",
+                body -> with.headers("msg_" + UUID.randomUUID(), Instant.now().getEpochSecond(), body), connections,
+                maxPending);
+    }
+
+    static Duration positive(Duration timeout) {
+        if (timeout.isNegative() || timeout.isZero()) throw new IllegalArgumentException("a timeout must be positive");
+        return timeout;
+    }
+}

@@ -1,0 +1,289 @@
+package org.payledger.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigInteger;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.Account;
+import org.payledger.client.model.Balance;
+import org.payledger.client.model.Capture;
+import org.payledger.client.model.ExceptionCase;
+import org.payledger.client.model.Hold;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewHold;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewRefund;
+import org.payledger.client.model.NewReversal;
+import org.payledger.client.model.NewTransaction;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Notification;
+import org.payledger.client.model.Page;
+import org.payledger.client.model.Payment;
+import org.payledger.client.model.Problem;
+import org.payledger.client.model.Refund;
+import org.payledger.client.model.Snapshot;
+import org.payledger.client.model.Statement;
+import org.payledger.client.model.SubAccount;
+import org.payledger.client.model.Transaction;
+import org.payledger.client.model.Transfer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A client for one cluster. Make one and share it between threads; it needs no closing.
+ *
+ * <p>Writes return at once, and are batched. Each is retried with its key, on any node, until it has an answer or its
+ * time is up; its future then completes normally with an {@link Outcome}. Writes pending together may be applied in
+ * any order. Callbacks run on the client's threads, where blocking delays the rest of the batch.
+ *
+ * <p>Reads block, are retried in the same way, and throw {@link LedgerException} if refused or unanswered.
+ */
+public final class LedgerClient {
+    private static final int PAGE_SIZE = 1_000;
+
+    private record Write(String path, @Nullable String key, Object body) {}
+
+    private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
+
+    private final Transport transport;
+    private final Map<String, String> bearer;
+    private final Batcher writes;
+    private final @Nullable Batcher notifications;
+    private final Duration timeout;
+
+    LedgerClient(Transport transport, Map<String, String> bearer, Batcher writes, @Nullable Batcher notifications,
+            Duration timeout) {
+        this.transport = transport;
+        this.bearer = bearer;
+        this.writes = writes;
+        this.notifications = notifications;
+        this.timeout = timeout;
+    }
+
+    /** Starts a client. Any node answers any request; give several so that it can fail over. */
+    public static ClientBuilder builder(List<URI> urls, String apiKey) {
+        return new ClientBuilder(urls, apiKey);
+    }
+
+    /** A view with another deadline for each call. It is cheap, and shares this client's connections and batches. */
+    public LedgerClient withTimeout(Duration other) {
+        return new LedgerClient(transport, bearer, writes, notifications, ClientBuilder.positive(other));
+    }
+
+    /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
+    public CompletableFuture<Outcome<Account>> createAccount(NewAccount account) {
+        return writes.submit(new Write("/v1/accounts", null, account), timeout, as(Account.class));
+    }
+
+    public CompletableFuture<Outcome<Payment>> pay(String key, NewPayment payment) {
+        return write(Query.of("/v1/payments"), key, payment, Payment.class);
+    }
+
+    public CompletableFuture<Outcome<Transfer>> transfer(String key, NewTransfer transfer) {
+        return write(Query.of("/v1/transfers"), key, transfer, Transfer.class);
+    }
+
+    public CompletableFuture<Outcome<Transaction>> transact(String key, NewTransaction transaction) {
+        return write(Query.of("/v1/transactions"), key, transaction, Transaction.class);
+    }
+
+    public CompletableFuture<Outcome<Transaction>> reverse(String key, NewReversal reversal) {
+        return write(Query.of("/v1/reversals"), key, reversal, Transaction.class);
+    }
+
+    public CompletableFuture<Outcome<Refund>> refund(String key, NewRefund refund) {
+        return write(Query.of("/v1/refunds"), key, refund, Refund.class);
+    }
+
+    public CompletableFuture<Outcome<Hold>> placeHold(String key, NewHold hold) {
+        return write(Query.of("/v1/holds"), key, hold, Hold.class);
+    }
+
+    public CompletableFuture<Outcome<Payment>> captureHold(String key, String hold, Capture capture) {
+        return write(Query.of("/v1/holds/%s/capture", hold), key, capture, Payment.class);
+    }
+
+    public CompletableFuture<Outcome<Hold>> voidHold(String key, String hold) {
+        return write(Query.of("/v1/holds/%s/void", hold), key, Map.of(), Hold.class);
+    }
+
+    /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
+    public CompletableFuture<Outcome<Notification>> report(Notification notification) {
+        if (notifications == null) throw new IllegalStateException("build the client with a webhook secret");
+        return notifications.submit(notification, timeout, answer -> notification);
+    }
+
+    public Optional<Account> account(String id) {
+        return find(Query.of("/v1/accounts/%s", id), "account_not_found", Account.class);
+    }
+
+    /** The account as it stood at a past time. */
+    public Optional<Account> account(String id, Instant asOf) {
+        return find(Query.of("/v1/accounts/%s", id).with("as_of", asOf), "account_not_found", Account.class);
+    }
+
+    public List<SubAccount> subAccounts(String account) {
+        return page(read(Query.of("/v1/accounts/%s/sub_accounts", account)), SubAccount.class).data();
+    }
+
+    /** The entries after {@code from}, up to and including {@code to}. Null means the beginning, and now. */
+    public Statement statement(String account, @Nullable Instant from, @Nullable Instant to) {
+        Query query = Query.of("/v1/accounts/%s/entries", account).with("from", from).with("to", to);
+        JsonNode first = readPage(query, null);
+        Range range = as(Range.class).apply(first);
+        return new Statement(range.openingBalance(), range.closingBalance(), range.asOf(),
+                new Pages<>(cursor -> page(cursor == null ? first : readPage(query, cursor), Statement.Line.class)));
+    }
+
+    public Optional<Payment> payment(String id) {
+        return find(Query.of("/v1/payments/%s", id), "payment_not_found", Payment.class);
+    }
+
+    /**
+     * The payment made with a key; throws the refusal if it was refused. Empty does not settle an unknown outcome,
+     * since the request may still be on its way. Sending it again does.
+     */
+    public Optional<Payment> paymentByKey(String key) {
+        return find(Query.of("/v1/payments").with("key", key), "payment_not_found", Payment.class);
+    }
+
+    /** Every transaction of a payment, oldest first. */
+    public List<Transaction> timeline(String payment) {
+        return page(read(Query.of("/v1/payments/%s/timeline", payment)), Transaction.class).data();
+    }
+
+    public Pages<Payment> paymentsTo(String merchant, @Nullable Instant from, @Nullable Instant to) {
+        return list(Query.of("/v1/payments").with("merchant", merchant).with("from", from).with("to", to),
+                Payment.class);
+    }
+
+    public Pages<Payment> paymentsBy(String customer, @Nullable Instant from, @Nullable Instant to) {
+        return list(Query.of("/v1/payments").with("customer", customer).with("from", from).with("to", to),
+                Payment.class);
+    }
+
+    public Optional<Transfer> findTransfer(String id) {
+        return find(Query.of("/v1/transfers/%s", id), "transfer_not_found", Transfer.class);
+    }
+
+    public Optional<Transaction> transaction(String id) {
+        return find(Query.of("/v1/transactions/%s", id), "transaction_not_found", Transaction.class);
+    }
+
+    public Optional<Hold> hold(String id) {
+        return find(Query.of("/v1/holds/%s", id), "hold_not_found", Hold.class);
+    }
+
+    /** Takes a snapshot that holds everything acknowledged so far. */
+    public Snapshot snapshot() {
+        return as(Snapshot.class).apply(call("POST", "/v1/snapshots", new byte[0]));
+    }
+
+    /** Every account's balance at a past time. */
+    public Pages<Balance> balances(Instant asOf) {
+        return list(Query.of("/v1/balances").with("as_of", asOf), Balance.class);
+    }
+
+    /** One partition's share of {@link #balances(Instant)}, for reading in parallel. */
+    public Pages<Balance> balances(Instant asOf, int partition) {
+        return list(Query.of("/v1/balances").with("as_of", asOf).with("partition", partition), Balance.class);
+    }
+
+    /** The number of partitions of the feed and of the balances. It grows when shards are added. */
+    public int partitions() {
+        return get("/v1/feed").required("partitions").intValue();
+    }
+
+    /** The transactions of a partition after a cursor (null for the beginning); empty if there are none yet. */
+    public Page<Transaction> feed(int partition, @Nullable String cursor) {
+        return page(readPage(Query.of("/v1/feed/" + partition), cursor), Transaction.class);
+    }
+
+    public Pages<ExceptionCase> openExceptions() {
+        return list(Query.of("/v1/exceptions").with("status", "open"), ExceptionCase.class);
+    }
+
+    public Pages<ExceptionCase> closedExceptions() {
+        return list(Query.of("/v1/exceptions").with("status", "closed"), ExceptionCase.class);
+    }
+
+    public void closeException(String id, String note) {
+        post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note));
+    }
+
+    /** Reads any path, such as {@code /v1/status}. */
+    public JsonNode get(String path) {
+        return call("GET", path, new byte[0]);
+    }
+
+    /** Posts to an administrative path. It carries no key, and a retry may repeat it. */
+    public JsonNode post(String path, Object body) {
+        return call("POST", path, Json.MAPPER.writeValueAsBytes(body));
+    }
+
+    /** Deletes at an administrative path. */
+    public JsonNode delete(String path) {
+        return call("DELETE", path, new byte[0]);
+    }
+
+    private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Class<T> type) {
+        return writes.submit(new Write(path.text(), requireNonNull(key, "key"), body), timeout, as(type));
+    }
+
+    private <T> Optional<T> find(Query query, String notFound, Class<T> type) {
+        try {
+            return Optional.of(as(type).apply(read(query)));
+        } catch (LedgerException e) {
+            if (e.problem().code().equals(notFound)) return Optional.empty();
+            throw e;
+        }
+    }
+
+    private <T> Pages<T> list(Query query, Class<T> row) {
+        return new Pages<>(cursor -> page(readPage(query, cursor), row));
+    }
+
+    private JsonNode readPage(Query query, @Nullable String cursor) {
+        return read(query.with("limit", PAGE_SIZE).with("cursor", cursor));
+    }
+
+    private JsonNode read(Query query) {
+        return get(query.text());
+    }
+
+    private JsonNode call(String method, String path, byte[] body) {
+        if (!path.startsWith("/") || path.startsWith("//")) throw new IllegalArgumentException("not a path: " + path);
+        Call<JsonNode> call = new Call<>(transport, timeout, answer -> answer);
+        attempt(call, method, path, body);
+        try {
+            return call.outcome().get().orThrow();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            call.giveUp(new Problem(0, "interrupted", ""));
+            return call.outcome().join().orThrow();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("a call always completes normally", e);
+        }
+    }
+
+    private void attempt(Call<JsonNode> call, String method, String path, byte[] body) {
+        transport.attempt(method, path, bearer, body, call.failedAttempts())
+                .thenAccept(reply -> call.settle(reply, () -> attempt(call, method, path, body)));
+    }
+
+    private static <T> Page<T> page(JsonNode json, Class<T> row) {
+        return Json.MAPPER.treeToValue(json, Json.MAPPER.getTypeFactory().constructParametricType(Page.class, row));
+    }
+
+    private static <T> Function<JsonNode, T> as(Class<T> type) {
+        return json -> Json.MAPPER.treeToValue(json, type);
+    }
+}

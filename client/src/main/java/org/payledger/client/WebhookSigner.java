@@ -1,0 +1,36 @@
+package org.payledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.util.Base64;
+import java.util.Map;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Signs notifications as the Standard Webhooks specification says. */
+public final class WebhookSigner {
+    private static final String PREFIX = "whsec_";
+    private static final String ALGORITHM = "HmacSHA256";
+
+    private final SecretKeySpec key;
+
+    /** Takes the cluster's webhook secret, which starts {@code whsec_}. */
+    public WebhookSigner(String secret) {
+        if (!secret.startsWith(PREFIX)) throw new IllegalArgumentException("a webhook secret starts with " + PREFIX);
+        key = new SecretKeySpec(Base64.getDecoder().decode(secret.substring(PREFIX.length())), ALGORITHM);
+    }
+
+    /** The three headers that authenticate a message. */
+    public Map<String, String> headers(String id, long epochSeconds, byte[] body) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(key);
+            mac.update((id + "." + epochSeconds + ".").getBytes(UTF_8));
+            return Map.of("webhook-id", id, "webhook-timestamp", Long.toString(epochSeconds),
+                    "webhook-signature", "v1," + Base64.getEncoder().encodeToString(mac.doFinal(body)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+        }
+    }
+}

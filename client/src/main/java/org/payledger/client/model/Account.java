@@ -1,0 +1,13 @@
+package org.payledger.client.model;
+
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An account and its balance.
+ *
+ * @param available what it can spend: {@code balance + creditLimit - held - owed}
+ * @param subAccounts the number of shards that hold its entries
+ */
+public record Account(String id, String kind, String currency, BigInteger balance, @Nullable BigInteger available,
+        @Nullable BigInteger held, @Nullable BigInteger owed, @Nullable Long creditLimit, int subAccounts) {}

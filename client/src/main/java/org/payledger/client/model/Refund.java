@@ -1,0 +1,6 @@
+package org.payledger.client.model;
+
+import java.time.Instant;
+
+/** Money returned to a payment's customer. */
+public record Refund(String id, String payment, long amount, String transaction, Instant created) {}

@@ -1,0 +1,8 @@
+package org.payledger.client.model;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Map;
+
+/** An instant at which the whole ledger can be read for ever, and the sum of all balances then, by currency. */
+public record Snapshot(Instant asOf, Map<String, BigInteger> totals) {}

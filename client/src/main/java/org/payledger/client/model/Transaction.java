@@ -1,0 +1,13 @@
+package org.payledger.client.model;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One record of the journal. Its entries sum to zero in each currency; a change of state alone has none. */
+public record Transaction(String id, String type, Instant time, List<Entry> entries, Map<String, String> metadata,
+        @Nullable String payment, @Nullable Fact fact, @Nullable String hold, @Nullable String reverses) {
+    /** What the processor said. */
+    public record Fact(String type, @Nullable String refund, @Nullable String dispute, @Nullable Long amount) {}
+}

@@ -1,0 +1,8 @@
+package org.payledger.client.model;
+
+import java.time.Instant;
+import java.util.Map;
+
+/** Money moved from one account to another. */
+public record Transfer(String id, String from, String to, long amount, String currency, Map<String, String> metadata,
+        Instant created) {}

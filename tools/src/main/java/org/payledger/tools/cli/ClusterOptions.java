@@ -1,0 +1,129 @@
+package org.payledger.tools.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.ClientBuilder;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Which cluster a command talks to, and with what credentials. Options win over the environment. The environment
+ * applies unless an option names a cluster file, and a file that nobody named is used only if no URL is given. So one
+ * cluster's key is never sent to another by default.
+ */
+public final class ClusterOptions {
+    private static final Path DEFAULT_DIR = Path.of(".payledger");
+    private static final String FILE_NAME = "cluster.json";
+
+    private record ClusterFile(@Nullable List<String> urls, @Nullable String apiKey, @Nullable String webhookSecret,
+            @Nullable String ca) {}
+
+    @Option(names = "--dir", paramLabel = "D", description = "Use D/cluster.json. Default: .payledger")
+    private @Nullable Path dir;
+
+    @Option(names = "--cluster", paramLabel = "FILE", description = "Use this cluster.json. Or set PAYLEDGER_CLUSTER.")
+    private @Nullable Path cluster;
+
+    @Option(names = "--url", split = ",", paramLabel = "URL", description = "Nodes to call. Or set PAYLEDGER_URL.")
+    private @Nullable List<String> urls;
+
+    @Option(names = "--api-key", paramLabel = "KEY", description = "Other users can see options: prefer PAYLEDGER_API_KEY.")
+    private @Nullable String apiKey;
+
+    @Option(names = "--ca", paramLabel = "PEM", description = "The authority to trust for TLS. Or set PAYLEDGER_CA.")
+    private @Nullable Path ca;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to retry a request. Default: 30")
+    private int timeoutSeconds = 30;
+
+    /** Whether an option or the environment names a cluster. */
+    public boolean given() {
+        return namedFile().isPresent() || namedUrls().isPresent();
+    }
+
+    public List<URI> urls() {
+        List<String> found = namedUrls().or(() -> fromFile(ClusterFile::urls))
+                .orElseThrow(() -> new CommandFailure("the cluster file lists no urls"));
+        try {
+            return found.stream().map(String::strip).map(URI::create).toList();
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("bad URL: " + e.getMessage());
+        }
+    }
+
+    public String apiKey() {
+        return Optional.ofNullable(apiKey).or(() -> environment("PAYLEDGER_API_KEY"))
+                .or(() -> fromFile(ClusterFile::apiKey))
+                .orElseThrow(() -> new CommandFailure("no API key: set PAYLEDGER_API_KEY, or give --cluster"));
+    }
+
+    public String webhookSecret() {
+        return environment("PAYLEDGER_WEBHOOK_SECRET").or(() -> fromFile(ClusterFile::webhookSecret)).orElseThrow(
+                () -> new CommandFailure("no webhook secret: set PAYLEDGER_WEBHOOK_SECRET, or give --cluster"));
+    }
+
+    /** The PEM file of the authority to trust, if it is not one of the JVM's. */
+    public Optional<Path> ca() {
+        return Optional.ofNullable(ca).or(() -> environment("PAYLEDGER_CA").map(Path::of))
+                .or(() -> file().flatMap(file -> fromFile(ClusterFile::ca).map(file::resolveSibling)));
+    }
+
+    /** A new client. Keep it for the whole command. */
+    public LedgerClient client() {
+        try {
+            ClientBuilder builder = LedgerClient.builder(urls(), apiKey()).timeout(Duration.ofSeconds(timeoutSeconds));
+            ca().ifPresent(builder::trust);
+            return builder.build();
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Optional<List<String>> namedUrls() {
+        return Optional.ofNullable(urls).or(() -> environment("PAYLEDGER_URL").map(list -> List.of(list.split(","))));
+    }
+
+    private Optional<Path> namedFile() {
+        if (dir != null && cluster != null) throw new CommandFailure("give --dir or --cluster, not both");
+        return Optional.ofNullable(dir == null ? cluster : dir.resolve(FILE_NAME))
+                .or(() -> environment("PAYLEDGER_CLUSTER").map(Path::of));
+    }
+
+    private Optional<Path> file() {
+        return given() ? namedFile() : Optional.of(DEFAULT_DIR.resolve(FILE_NAME));
+    }
+
+    private <T> Optional<T> fromFile(Function<ClusterFile, @Nullable T> field) {
+        return file().map(ClusterOptions::read).flatMap(content -> Optional.ofNullable(field.apply(content)));
+    }
+
+    private Optional<String> environment(String name) {
+        if (dir != null || cluster != null) return Optional.empty();
+        return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+    }
+
+    private static ClusterFile read(Path file) {
+        try {
+            return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterFile.class);
+        } catch (NoSuchFileException e) {
+            throw new CommandFailure("no cluster at " + file
+                    + ": start one with `payledger up`, or name one with --dir, --cluster or --url");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (JacksonException e) {
+            // The parser's message may quote the file, which holds secrets.
+            throw new CommandFailure(file + " is not a cluster.json with urls and api_key");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package org.payledger.tools.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.payledger.client.LedgerException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParseResult;
+
+/** Ends a command with one line on standard error, and no stack trace. */
+public final class CommandFailure extends RuntimeException {
+    /** The exit code when the ledger gave no answer, so that the same command should be run again. */
+    public static final int UNKNOWN = 3;
+
+    private final int exitCode;
+
+    public CommandFailure(String message) {
+        this(message, 1);
+    }
+
+    public CommandFailure(String message, int exitCode) {
+        super(message);
+        this.exitCode = exitCode;
+    }
+
+    /** Reports the failures that a user can act on, and lets bugs keep their stack traces. */
+    public static int report(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        Throwable cause = failure;
+        while (cause.getCause() != null && (cause instanceof CompletionException || cause instanceof ExecutionException
+                || cause instanceof UncheckedIOException)) {
+            cause = cause.getCause();
+        }
+        CommandFailure known = switch (cause) {
+            case CommandFailure own -> own;
+            case LedgerException e -> new CommandFailure(e.problem().toString(), e.retryable() ? UNKNOWN : 1);
+            case NoSuchFileException e -> new CommandFailure("no such file: " + e.getFile());
+            case AccessDeniedException e -> new CommandFailure("permission denied: " + e.getFile());
+            case IOException e -> new CommandFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+            default -> throw failure;
+        };
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + known.getMessage());
+        command.getErr().flush();
+        return known.exitCode;
+    }
+}
