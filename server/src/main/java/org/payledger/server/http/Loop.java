@@ -1,0 +1,55 @@
+package org.payledger.server.http;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** What the connections of one event loop share. Only that loop changes it. */
+final class Loop {
+    private final EventLoop eventLoop;
+    private final int budgetBytes;
+    private final Queue<Connection> answered = new ArrayDeque<>();
+    private final Runnable sendAnswers = this::sendAnswers;
+    private boolean sendScheduled;
+    private int inFlightBytes;
+
+    Loop(EventLoop eventLoop, int budgetBytes) {
+        this.eventLoop = eventLoop;
+        this.budgetBytes = budgetBytes;
+    }
+
+    EventLoop eventLoop() {
+        return eventLoop;
+    }
+
+    /** May be stale when read from another thread. */
+    int inFlightBytes() {
+        return inFlightBytes;
+    }
+
+    boolean reserve(int bytes) {
+        if (inFlightBytes + bytes > budgetBytes) return false;
+        inFlightBytes += bytes;
+        return true;
+    }
+
+    void release(int bytes) {
+        inFlightBytes -= bytes;
+    }
+
+    /** Has the connection send after the work that is ready now, so that its answers share one system call. */
+    void sendSoon(Connection connection) {
+        answered.add(connection);
+        if (!sendScheduled) {
+            sendScheduled = true;
+            eventLoop.execute(sendAnswers);
+        }
+    }
+
+    private void sendAnswers() {
+        sendScheduled = false;
+        for (int left = answered.size(); left > 0; left--) {
+            answered.remove().send();
+        }
+    }
+}

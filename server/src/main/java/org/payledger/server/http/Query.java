@@ -1,0 +1,42 @@
+package org.payledger.server.http;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A request's query parameters. An empty value counts as absent. */
+public final class Query {
+    private final Map<String, List<String>> parameters;
+
+    /** Refuses unknown parameters, since ignoring a misspelt {@code as_of} would answer another question. */
+    Query(String uri, String... known) {
+        try {
+            parameters = uri.indexOf('?') < 0
+                    ? Map.of()
+                    : QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri).parameters();
+        } catch (IllegalArgumentException e) {
+            throw Problem.invalid("the query has a malformed percent escape");
+        }
+        parameters.forEach((name, values) -> {
+            if (!List.of(known).contains(name)) throw Problem.invalid("unknown query parameter " + Problem.quote(name));
+            if (values.size() > 1) throw Problem.invalid(Problem.quote(name) + " is repeated");
+        });
+    }
+
+    public @Nullable String get(String name) {
+        List<String> values = parameters.get(name);
+        return values == null || values.getFirst().isEmpty() ? null : values.getFirst();
+    }
+
+    public int integer(String name, int min, int max, int ifAbsent) {
+        String text = get(name);
+        if (text == null) return ifAbsent;
+        boolean digits = text.length() <= 10 && text.chars().allMatch(c -> c >= '0' && c <= '9');
+        long number = digits ? Long.parseLong(text) : Long.MIN_VALUE;
+        if (number < min || number > max) {
+            throw Problem.invalid(Problem.quote(name) + " must be an integer from " + min + " to " + max);
+        }
+        return (int) number;
+    }
+}

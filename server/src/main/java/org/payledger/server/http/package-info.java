@@ -1,0 +1,7 @@
+/**
+ * HTTP/1.1 and JSON plumbing: connections, limits, the route table and error documents. It knows no endpoint.
+ *
+ * <p>A connection belongs to one event loop. Handlers are called on that loop and must not block it; their futures may
+ * complete on any thread. Pipelined requests run concurrently and are answered in order.
+ */
+package org.payledger.server.http;
