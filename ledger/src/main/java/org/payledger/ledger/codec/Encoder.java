@@ -1,0 +1,88 @@
+package org.payledger.ledger.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigInteger;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing buffer of encoded values. */
+public final class Encoder {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int SMALL_BITS = 62;
+
+    private byte[] bytes;
+    private int size;
+
+    public Encoder(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns what has been written, and starts again. */
+    public byte[] take() {
+        byte[] taken = Arrays.copyOf(bytes, size);
+        size = 0;
+        return taken;
+    }
+
+    public void writeByte(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+    }
+
+    public void writeBoolean(boolean value) {
+        writeByte(value ? 1 : 0);
+    }
+
+    public void writeInt(int value) {
+        writeLong(value);
+    }
+
+    /** Writes a zigzag varint. */
+    public void writeLong(long value) {
+        reserve(10);
+        long rest = (value << 1) ^ (value >> 63);
+        int at = size;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            bytes[at++] = (byte) (rest | 0x80);
+        }
+        bytes[at] = (byte) rest;
+        size = at + 1;
+    }
+
+    public void writeFixed(long value) {
+        reserve(Long.BYTES);
+        LONGS.set(bytes, size, value);
+        size += Long.BYTES;
+    }
+
+    /** Writes a small value as twice itself, and any other as 1 followed by its two's complement. */
+    public void writeExact(BigInteger value) {
+        if (value.bitLength() <= SMALL_BITS) {
+            writeLong(value.longValue() << 1);
+        } else {
+            writeLong(1);
+            writeBytes(value.toByteArray());
+        }
+    }
+
+    public void writeString(String value) {
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public void writeBytes(byte[] value) {
+        writeInt(value.length);
+        reserve(value.length);
+        System.arraycopy(value, 0, bytes, size, value.length);
+        size += value.length;
+    }
+
+    private void reserve(int more) {
+        if (bytes.length - size < more) bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + more));
+    }
+}

@@ -1,0 +1,59 @@
+package org.payledger.ledger.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** The names of built-in accounts. No other account's id contains a colon. */
+public final class Accounts {
+    private static final String FEES = "fees:";
+    private static final String FUNDING = "funding:";
+    private static final String DISPUTES = "disputes:";
+    private static final String OWED = "owed:";
+
+    private Accounts() {}
+
+    public static String fees(String currency) {
+        return FEES + currency;
+    }
+
+    public static String funding(String currency) {
+        return FUNDING + currency;
+    }
+
+    public static String disputes(String currency) {
+        return DISPUTES + currency;
+    }
+
+    public static String owed(String account) {
+        return OWED + account;
+    }
+
+    public static boolean isFunding(String account) {
+        return account.startsWith(FUNDING);
+    }
+
+    public static boolean isOwed(String account) {
+        return account.startsWith(OWED);
+    }
+
+    /** Whether only the ledger itself may post to the account. */
+    public static boolean isInternal(String account) {
+        return isOwed(account) || account.startsWith(DISPUTES);
+    }
+
+    /** {@code x} for {@code owed:x}; otherwise the account itself. */
+    public static String debtorOf(String account) {
+        return isOwed(account) ? account.substring(OWED.length()) : account;
+    }
+
+    /** The definition of a fees, funding or disputes account. The caller has checked that its currency exists. */
+    public static @Nullable AccountDefinition builtIn(String account) {
+        int currencyAt = account.indexOf(':') + 1;
+        AccountKind kind = switch (account.substring(0, currencyAt)) {
+            case FEES -> AccountKind.FEES;
+            case FUNDING -> AccountKind.FUNDING;
+            case DISPUTES -> AccountKind.DISPUTES;
+            default -> null;
+        };
+        return kind == null ? null : new AccountDefinition(account, kind, account.substring(currencyAt), 0, 0);
+    }
+}

@@ -1,0 +1,29 @@
+package org.payledger.ledger.model;
+
+/** Checks that are always on. */
+public final class Checks {
+    /** The largest amount of one request: what every JSON parser can hold exactly. */
+    public static final long MAX_AMOUNT = (1L << 53) - 1;
+
+    private Checks() {}
+
+    /** A broken invariant stops the replica before it can store or say anything wrong. */
+    public static void invariant(boolean holds, String rule, Object subject) {
+        if (!holds) throw new IllegalStateException("broken invariant: " + rule + ": " + subject);
+    }
+
+    static void require(boolean holds, String rule) {
+        if (!holds) throw new IllegalArgumentException(rule);
+    }
+
+    static void requireAmount(long amount, long least, String field) {
+        if (amount < least || amount > MAX_AMOUNT) {
+            throw new IllegalArgumentException(field + " must be from " + least + " to " + MAX_AMOUNT);
+        }
+    }
+
+    static void requireFee(long amount, long fee) {
+        requireAmount(amount, 1, "amount");
+        require(fee >= 0 && fee <= amount, "fee must be from 0 to amount");
+    }
+}

@@ -1,0 +1,8 @@
+package org.payledger.ledger.model;
+
+/**
+ * A leg as the journal holds it. An entry of zero is kept in its transaction but is on no statement.
+ *
+ * @param back how many positions earlier this account's previous entry on this shard is, or 0 if there is none
+ */
+public record Entry(String account, String currency, long amount, long back) {}

@@ -1,0 +1,61 @@
+package org.payledger.ledger.model;
+
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Transaction ids as text: a prefix, then shard, position, stamp and a check of 32 bits in 32 hex digits. */
+public final class Ids {
+    public static final String PAYMENT = "pay_";
+    public static final String TRANSFER = "trf_";
+    public static final String HOLD = "hold_";
+    public static final String OTHER = "txn_";
+
+    private static final HexFormat HEX = HexFormat.of();
+    private static final int DIGITS = 32;
+
+    private final long ledgerId;
+
+    public Ids(LedgerRules rules) {
+        ledgerId = rules.ledgerId();
+    }
+
+    public String format(Recorded recorded) {
+        return format(switch (recorded.cause()) {
+            case Cause.Payment _ -> PAYMENT;
+            case Cause.Transfer _ -> TRANSFER;
+            case Cause.Hold _ -> HOLD;
+            default -> OTHER;
+        }, recorded.id());
+    }
+
+    public String format(String prefix, TransactionId id) {
+        long place = (long) id.shard() << 48 | id.position();
+        return prefix + HEX.toHexDigits(place) + HEX.toHexDigits(tail(prefix, place, id.stamp()));
+    }
+
+    /** The id, whatever its prefix, or null if this ledger did not issue it. */
+    public @Nullable TransactionId parse(String text) {
+        return text.length() <= DIGITS ? null : parse(text.substring(0, text.length() - DIGITS), text);
+    }
+
+    /** The id, or null if this ledger did not issue it with this prefix. */
+    public @Nullable TransactionId parse(String prefix, String text) {
+        int at = prefix.length();
+        if (text.length() != at + DIGITS || !text.startsWith(prefix)) return null;
+        for (int i = at; i < text.length(); i++) {
+            char digit = text.charAt(i);
+            if ((digit < '0' || digit > '9') && (digit < 'a' || digit > 'f')) return null;
+        }
+        long place = HexFormat.fromHexDigitsToLong(text, at, at + DIGITS / 2);
+        long tail = HexFormat.fromHexDigitsToLong(text, at + DIGITS / 2, at + DIGITS);
+        int stamp = (int) (tail >>> 32);
+        long position = place << 16 >>> 16;
+        if (position == 0 || tail != tail(prefix, place, stamp)) return null;
+        return new TransactionId((int) (place >>> 48), position, stamp);
+    }
+
+    private long tail(String prefix, long place, int stamp) {
+        long check = Hashes.mix(Hashes.mix(Hashes.mix(ledgerId + prefix.hashCode()) + place) + stamp);
+        return (long) stamp << 32 | check >>> 32;
+    }
+}

@@ -1,0 +1,89 @@
+package org.payledger.ledger.model;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.payledger.ledger.codec.Tag;
+
+/**
+ * What a keyed request asks for. A key is bound to the hash of its order's encoding. Constructors throw
+ * {@link IllegalArgumentException}, naming the field, for what is wrong whatever the ledger's state.
+ */
+public sealed interface Order {
+    @Tag(1)
+    record Payment(String customer, String merchant, long amount, long fee, String currency, Metadata metadata)
+            implements
+                Order {
+        public Payment {
+            Checks.requireFee(amount, fee);
+        }
+    }
+
+    @Tag(2)
+    record Transfer(String from, String to, long amount, String currency, Metadata metadata) implements Order {
+        public Transfer {
+            Checks.requireAmount(amount, 1, "amount");
+            Checks.require(!Accounts.isInternal(from), "from may not be a disputes: or owed: account");
+            Checks.require(!Accounts.isInternal(to), "to may not be a disputes: or owed: account");
+            Checks.require(!from.equals(to), "from and to must differ");
+        }
+
+        public List<Leg> legs() {
+            return List.of(new Leg(from, currency, -amount), new Leg(to, currency, amount));
+        }
+    }
+
+    /** An atomic transaction of several legs. */
+    @Tag(3)
+    record Legs(List<Leg> legs, Metadata metadata) implements Order {
+        public static final int MAX = 64;
+
+        public Legs {
+            Checks.require(legs.size() >= 2 && legs.size() <= MAX, "legs must number from 2 to " + MAX);
+            Set<String> accounts = new HashSet<>();
+            for (Leg leg : legs) {
+                Checks.requireAmount(Math.abs(leg.amount()), 1, "the size of each amount in legs");
+                Checks.require(!Accounts.isInternal(leg.account()), "legs may not name disputes: or owed: accounts");
+                Checks.require(accounts.add(leg.account()), "legs may name an account only once");
+            }
+            Checks.require(Leg.balanced(legs), "legs must sum to zero in each currency");
+        }
+    }
+
+    /** Reserves a customer's funds for a later payment. */
+    @Tag(4)
+    record Hold(String customer, String merchant, long amount, String currency, long expiresInSeconds,
+            Metadata metadata) implements Order {
+        public static final long MAX_SECONDS = 366 * 86_400;
+
+        public Hold {
+            Checks.requireAmount(amount, 1, "amount");
+            Checks.require(expiresInSeconds >= 1 && expiresInSeconds <= MAX_SECONDS,
+                    "expires_in must be from 1 to " + MAX_SECONDS);
+        }
+    }
+
+    /** Ends a hold with a payment of all or part of it. */
+    @Tag(5)
+    record Capture(TransactionId hold, long amount, long fee, Metadata metadata) implements Order {
+        public Capture {
+            Checks.requireFee(amount, fee);
+        }
+    }
+
+    /** Ends a hold with no payment. */
+    @Tag(6)
+    record Release(TransactionId hold) implements Order {}
+
+    /** A refund that the merchant starts. With an empty {@code refund}, the ledger makes up the refund's id. */
+    @Tag(7)
+    record Refund(TransactionId payment, String refund, long amount, Metadata metadata) implements Order {
+        public Refund {
+            Checks.requireAmount(amount, 1, "amount");
+        }
+    }
+
+    /** Posts the opposite of a transfer or a transaction of several legs. */
+    @Tag(8)
+    record Reversal(TransactionId transaction, Metadata metadata) implements Order {}
+}

@@ -1,0 +1,54 @@
+package org.payledger.ledger.model;
+
+import java.math.BigInteger;
+import java.util.List;
+
+/** A payment as it was made, and the function from its facts to its money. */
+public record PaymentTerms(String customer, String merchant, long amount, long fee, String currency) {
+    /** The payment's net for each of its four accounts. They sum to zero. */
+    public record Shares(long customer, long merchant, long fees, long disputes) {
+        public Shares minus(Shares other) {
+            return new Shares(customer - other.customer, merchant - other.merchant, fees - other.fees,
+                    disputes - other.disputes);
+        }
+    }
+
+    /** Reads the terms from a payment's entries. */
+    public static PaymentTerms of(Recorded payment) {
+        List<Entry> entries = payment.entries();
+        Entry customer = entries.get(0);
+        return new PaymentTerms(customer.account(), entries.get(1).account(), -customer.amount(),
+                entries.get(2).amount(), customer.currency());
+    }
+
+    public Shares shares(Facts facts) {
+        long returned = facts.status() == Facts.Status.FAILED
+                ? amount
+                : Math.min(amount, facts.sum(Fact.Type.REFUND_SUCCEEDED) + facts.sum(Fact.Type.DISPUTE_LOST));
+        long held = Math.min(amount - returned, facts.sum(Fact.Type.DISPUTE_OPENED));
+        long undone = returned + held;
+        long feeKept = undone == 0
+                ? fee
+                : fee - BigInteger.valueOf(fee).multiply(BigInteger.valueOf(undone)).divide(BigInteger.valueOf(amount))
+                        .longValueExact();
+        return new Shares(returned - amount, amount - undone - feeKept, feeKept, held);
+    }
+
+    /** Customer, merchant and fees, even if zero, and then disputes unless it is zero. */
+    public List<Leg> legs(Shares shares) {
+        Leg first = new Leg(customer, currency, shares.customer);
+        Leg second = new Leg(merchant, currency, shares.merchant);
+        Leg third = new Leg(Accounts.fees(currency), currency, shares.fees);
+        return shares.disputes == 0
+                ? List.of(first, second, third)
+                : List.of(first, second, third, new Leg(Accounts.disputes(currency), currency, shares.disputes));
+    }
+
+    public long amountRefunded(Facts facts) {
+        return Math.min(amount, facts.sum(Fact.Type.REFUND_SUCCEEDED));
+    }
+
+    public long amountDisputed(Facts facts) {
+        return Math.min(amount, facts.sum(Fact.Type.DISPUTE_OPENED) + facts.sum(Fact.Type.DISPUTE_LOST));
+    }
+}

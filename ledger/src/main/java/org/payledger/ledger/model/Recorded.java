@@ -1,0 +1,26 @@
+package org.payledger.ledger.model;
+
+import java.util.List;
+
+/** A transaction and its place. */
+public record Recorded(int shard, long position, Transaction transaction) {
+    public TransactionId id() {
+        return new TransactionId(shard, position, (int) time());
+    }
+
+    public long time() {
+        return transaction.time();
+    }
+
+    public Cause cause() {
+        return transaction.cause();
+    }
+
+    public List<Entry> entries() {
+        return transaction.entries();
+    }
+
+    public TransactionId resolve(Cause.Earlier earlier) {
+        return new TransactionId(shard, position - earlier.positions(), (int) (time() - earlier.micros()));
+    }
+}

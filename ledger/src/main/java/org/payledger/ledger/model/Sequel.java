@@ -1,0 +1,26 @@
+package org.payledger.ledger.model;
+
+import java.util.List;
+import org.payledger.ledger.codec.Tag;
+
+/** What has happened to a transaction since it was written. */
+public sealed interface Sequel {
+    /**
+     * A payment has facts.
+     *
+     * @param later how many positions after the payment each transaction about it is
+     */
+    @Tag(1)
+    record Known(Facts facts, List<Long> later) implements Sequel {}
+
+    /** A hold ended in this payment. */
+    @Tag(2)
+    record Captured(TransactionId payment) implements Sequel {}
+
+    /** A hold was voided, or expired. */
+    @Tag(3)
+    record Released(boolean expired) implements Sequel {}
+
+    @Tag(4)
+    record Reversed(TransactionId by) implements Sequel {}
+}

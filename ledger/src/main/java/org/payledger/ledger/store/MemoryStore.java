@@ -1,0 +1,73 @@
+package org.payledger.ledger.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A store that keeps everything on the heap, for tests and simulation. It drops expired rows as early as allowed. */
+public final class MemoryStore implements Store {
+    private record Row(byte[] value, long putMicros) {}
+
+    private final Map<Table, NavigableMap<byte[], Row>> tables = new EnumMap<>(Table.class);
+    private final List<byte[]> journal = new ArrayList<>();
+    private long nowMicros;
+    private long expiredBeforeMicros;
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+        Row row = rows(table).get(key);
+        return row != null && live(table, row) ? row.value : null;
+    }
+
+    @Override
+    public void scan(Table table, byte[] from, RowVisitor visitor) {
+        for (Map.Entry<byte[], Row> row : rows(table).tailMap(from, true).entrySet()) {
+            if (live(table, row.getValue()) && !visitor.visit(row.getKey(), row.getValue().value)) return;
+        }
+    }
+
+    @Override
+    public long lastPosition() {
+        return journal.size();
+    }
+
+    @Override
+    public byte[] read(long position) {
+        return journal.get(Math.toIntExact(position - 1));
+    }
+
+    @Override
+    public void put(Table table, byte[] key, byte[] value) {
+        rows(table).put(key, new Row(value, nowMicros));
+    }
+
+    @Override
+    public void delete(Table table, byte[] key) {
+        rows(table).remove(key);
+    }
+
+    @Override
+    public long append(byte[] record) {
+        journal.add(record);
+        return journal.size();
+    }
+
+    @Override
+    public void advance(long nowMicros, long expiredBeforeMicros) {
+        this.nowMicros = nowMicros;
+        this.expiredBeforeMicros = expiredBeforeMicros;
+    }
+
+    private boolean live(Table table, Row row) {
+        return !table.expires() || row.putMicros >= expiredBeforeMicros;
+    }
+
+    private NavigableMap<byte[], Row> rows(Table table) {
+        return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+}
