@@ -1,0 +1,71 @@
+package org.payledger.tools.csv;
+
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+
+/** Reads numbers as spreadsheets format them, exactly or not at all. */
+final class Amounts {
+    static final char UNKNOWN = '?';
+
+    private static final Pattern DECORATION = Pattern.compile("[\\p{Sc}\\p{Zs}'\u2019]");
+    private static final Pattern EITHER_MARK = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final Pattern WITH_POINT = number("\\.", ",");
+    private static final Pattern WITH_COMMA = number(",", "\\.");
+    private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?[\\d.,]+[eE][-+]?\\d+");
+    private static final int MAX_LENGTH = 64;
+
+    private Amounts() {}
+
+    private static Pattern number(String mark, String group) {
+        return Pattern.compile("[-+]?(?=.*\\d)(\\d*|[1-9]\\d{0,2}(" + group + "\\d{2,3})*" + group + "\\d{3})(" + mark
+                + "\\d*)?");
+    }
+
+    /** The decimal mark that this number proves its writer to use, or {@link #UNKNOWN}. */
+    static char decimalMarkOf(String cell) {
+        if (cell.length() > MAX_LENGTH) return UNKNOWN;
+        String text = bare(cell);
+        boolean point = WITH_POINT.matcher(text).matches();
+        return point == WITH_COMMA.matcher(text).matches() ? UNKNOWN : point ? '.' : ',';
+    }
+
+    /**
+     * Returns the number times ten to the power of {@code decimals}.
+     *
+     * @param usualMark decides a number such as 1.234, which could be read either way
+     * @throws NumberFormatException whose message continues a sentence that begins with the cell
+     */
+    static long parse(String cell, int decimals, char usualMark) {
+        if (cell.length() > MAX_LENGTH) throw new NumberFormatException("is too long for a number");
+        String text = bare(cell);
+        if (EITHER_MARK.matcher(text).matches()) {
+            if (usualMark == UNKNOWN) {
+                throw new NumberFormatException(
+                        "could have a decimal mark or a thousands separator; save numbers without thousands separators");
+            }
+            return scaled(text, usualMark, decimals);
+        }
+        if (WITH_POINT.matcher(text).matches()) return scaled(text, '.', decimals);
+        if (WITH_COMMA.matcher(text).matches()) return scaled(text, ',', decimals);
+        throw new NumberFormatException(SCIENTIFIC.matcher(text).matches()
+                ? "is in scientific notation, in which spreadsheets drop digits; format the column as a number"
+                : "is not a number");
+    }
+
+    private static String bare(String cell) {
+        String text = DECORATION.matcher(cell).replaceAll("").replace('\u2212', '-');
+        return text.startsWith("(") && text.endsWith(")") ? "-" + text.substring(1, text.length() - 1) : text;
+    }
+
+    private static long scaled(String text, char mark, int decimals) {
+        BigDecimal units = new BigDecimal(text.replace(mark == '.' ? "," : ".", "").replace(mark, '.'))
+                .movePointRight(decimals);
+        try {
+            return units.longValueExact();
+        } catch (ArithmeticException e) {
+            throw new NumberFormatException(units.stripTrailingZeros().scale() <= 0
+                    ? "is too large"
+                    : decimals == 0 ? "is not a whole number" : "has more than " + decimals + " decimals");
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package org.payledger.tools.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.cli.CommandFailure;
+
+/**
+ * A table read one row at a time, with its columns found by name. The separator may be a comma, semicolon, tab or bar.
+ * Rows above the header, empty rows, and the case and punctuation of names do not matter. Every problem is a
+ * {@link CommandFailure} that names the file and line. For one thread.
+ */
+public final class SpreadsheetCsv implements AutoCloseable {
+    /** The header must lie within this many bytes of the start. */
+    private static final int SAMPLE_BYTES = 1 << 17;
+    private static final Pattern NOT_IN_A_NAME = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final String FORMULA_STARTS = "=+-@\t\r'";
+
+    /** A place in the header, or none. */
+    public static final class Column {
+        private final String name;
+        private final int index;
+        private final char decimalMark;
+
+        private Column(String name, int index, char decimalMark) {
+            this.name = name;
+            this.index = index;
+            this.decimalMark = decimalMark;
+        }
+
+        public boolean present() {
+            return index >= 0;
+        }
+    }
+
+    private record Header(char separator, List<CsvRecord> sample, int row, List<String> names, long matches) {}
+
+    private final Path file;
+    private final Header header;
+    private final CsvReader<CsvRecord> reader;
+    private final Iterator<CsvRecord> records;
+    private CsvRecord row;
+
+    /**
+     * Opens a file and finds its header.
+     *
+     * @param required the columns that the header must have; in each, {@code |} separates names that mean the same
+     */
+    public static SpreadsheetCsv open(Path file, String... required) {
+        try {
+            var in = new BufferedInputStream(Files.newInputStream(file));
+            try {
+                return new SpreadsheetCsv(file, in, required);
+            } catch (IOException | RuntimeException e) {
+                in.close();
+                throw e;
+            }
+        } catch (NoSuchFileException e) {
+            throw new CommandFailure(file + ": no such file");
+        } catch (IOException e) {
+            throw new CommandFailure("cannot read " + file + ": " + e.getMessage());
+        }
+    }
+
+    private SpreadsheetCsv(Path file, InputStream in, String[] required) throws IOException {
+        this.file = file;
+        in.mark(SAMPLE_BYTES);
+        byte[] start = in.readNBytes(SAMPLE_BYTES);
+        in.reset();
+        header = Stream.of(',', ';', '\t', '|').flatMap(separator -> candidates(start, separator, required))
+                .max(Comparator.comparingLong(Header::matches))
+                .orElseThrow(() -> new CommandFailure(file + " is empty"));
+        if (header.matches < required.length) {
+            throw new CommandFailure(file + " has no column " + Stream.of(required)
+                    .filter(name -> find(header.names, name) < 0).map(name -> name.replace("|", " or "))
+                    .collect(Collectors.joining(", and no column "))
+                    + (header.matches == 0 ? ". Is it a CSV file with a header row?" : ""));
+        }
+        reader = parser(in, header.separator);
+        records = reader.iterator();
+        row = records.next();
+        for (int i = 0; i < header.row; i++) {
+            row = records.next();
+        }
+    }
+
+    private static CsvReader<CsvRecord> parser(InputStream in, char separator) {
+        return CsvReader.builder().fieldSeparator(separator).detectBomHeader(true).allowExtraFields(true)
+                .allowMissingFields(true).trimWhitespacesAroundQuotes(true).maxBufferSize(1 << 20)
+                .ofCsvRecord(in, UTF_8);
+    }
+
+    private static Stream<Header> candidates(byte[] start, char separator, String[] required) {
+        var sample = new ArrayList<CsvRecord>();
+        try {
+            parser(new ByteArrayInputStream(start), separator).forEach(sample::add);
+        } catch (CsvParseException _) {
+            // The separator is wrong, or a later row is. The rows before it may still hold the header.
+        }
+        var headers = new ArrayList<Header>();
+        for (int i = 0; i < Math.min(sample.size(), 100); i++) {
+            List<String> names = sample.get(i).getFields().stream().map(SpreadsheetCsv::canonical).toList();
+            headers.add(new Header(separator, sample, i, names,
+                    Stream.of(required).filter(name -> find(names, name) >= 0).count()));
+        }
+        return headers.stream();
+    }
+
+    private static String canonical(String name) {
+        return NOT_IN_A_NAME.matcher(Normalizer.normalize(name, Normalizer.Form.NFKC)).replaceAll("")
+                .toLowerCase(Locale.ROOT);
+    }
+
+    private static int find(List<String> names, String alternatives) {
+        return Stream.of(alternatives.split("\\|")).mapToInt(name -> names.indexOf(canonical(name)))
+                .filter(index -> index >= 0).findFirst().orElse(-1);
+    }
+
+    /** The column with the first of these names, separated by {@code |}, that the header has. It may be absent. */
+    public Column column(String alternatives) {
+        int index = find(header.names, alternatives);
+        if (index < 0) return new Column(alternatives, index, Amounts.UNKNOWN);
+        String name = header.sample.get(header.row).getField(index).strip();
+        if (header.names.lastIndexOf(header.names.get(index)) != index) {
+            throw new CommandFailure(file + " has two columns named " + name);
+        }
+        char mark = header.sample.stream().skip(header.row + 1L).filter(record -> index < record.getFieldCount())
+                .map(record -> Amounts.decimalMarkOf(record.getField(index))).filter(seen -> seen != Amounts.UNKNOWN)
+                .findFirst().orElse(header.separator == ',' ? '.' : Amounts.UNKNOWN);
+        return new Column(name, index, mark);
+    }
+
+    /** Moves to the next row that is not empty. Returns false at the end. */
+    public boolean next() {
+        try {
+            while (records.hasNext()) {
+                row = records.next();
+                for (int i = row.getFieldCount() - 1; i >= 0; i--) {
+                    if (row.getField(i).isBlank()) continue;
+                    if (i < header.names.size()) return true;
+                    throw problem("the row has more cells than the header; a cell with '" + header.separator
+                            + "' in it needs quotes");
+                }
+            }
+            return false;
+        } catch (CsvParseException e) {
+            throw problem("the next row is not valid CSV; look for a stray quote ("
+                    + Objects.requireNonNullElse(e.getCause(), e).getMessage() + ")");
+        }
+    }
+
+    /** The line on which the current row starts, from 1. */
+    public long line() {
+        return row.getStartingLineNumber();
+    }
+
+    /** The current row's cell, without surrounding space or {@link #asText}'s guard. Empty if there is none. */
+    public String text(Column column) {
+        if (column.index < 0 || column.index >= row.getFieldCount()) return "";
+        String cell = row.getField(column.index).replace('\u00a0', ' ').strip();
+        boolean guarded = cell.length() > 1 && cell.charAt(0) == '\'' && FORMULA_STARTS.indexOf(cell.charAt(1)) >= 0;
+        return guarded ? cell.substring(1) : cell;
+    }
+
+    /**
+     * The current row's number, exactly, times ten to the power of {@code decimals}; null if the cell is empty. Pass 0
+     * for a whole number, or a currency's exponent to turn major units into minor ones.
+     */
+    public @Nullable Long units(Column column, int decimals) {
+        String cell = text(column);
+        try {
+            return cell.isEmpty() ? null : Amounts.parse(cell, decimals, column.decimalMark);
+        } catch (NumberFormatException e) {
+            throw problem(column.name + " \"" + cell + "\" " + e.getMessage());
+        }
+    }
+
+    /** An error about the current row, for the caller to throw. */
+    public CommandFailure problem(String message) {
+        return new CommandFailure(file + ", line " + line() + ": " + message);
+    }
+
+    /** Guards text that is to be written to a CSV file, so that a spreadsheet does not run it as a formula. */
+    public static String asText(String text) {
+        return !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ? "'" + text : text;
+    }
+
+    @Override
+    public void close() throws IOException {
+        reader.close();
+    }
+}

@@ -1,0 +1,72 @@
+package org.payledger.tools.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpreadsheetCsvTest {
+    @TempDir
+    Path dir;
+
+    private List<String> read(String text, Charset charset) throws IOException {
+        var rows = new ArrayList<String>();
+        try (var csv = SpreadsheetCsv.open(Files.writeString(dir.resolve("in.csv"), text, charset), "row_id",
+                "amount|gross")) {
+            var id = csv.column("row_id");
+            var amount = csv.column("amount|gross");
+            while (csv.next()) {
+                rows.add(csv.text(id) + " " + csv.units(amount, 2));
+            }
+        }
+        return rows;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"row_id,amount\na,1234.00\nb,-0.5", "\ufeffGross;Row ID\r\n1.234;a\r\n;\r\n-0,50;b\r\n",
+            "Report, May\n\nrow_id\tamount\t\na\t1 234\t\nb\t(0.50)\t\n", "sep=|\nrow_id|amount\na|$1,234.00\nb|-.5",
+            "\"row_id\", \"amount\"\r a , \"1,234\"\rb,'-0.500\r"})
+    void readsTheSameTableHoweverItWasSaved(String text) throws IOException {
+        assertThat(read(text, UTF_8)).containsExactly("a 123400", "b -50");
+    }
+
+    @Test
+    void readsUnicodeText() throws IOException {
+        assertThat(read("\ufeffrow_id\tamount\né\t1", UTF_16LE)).containsExactly("é 100");
+    }
+
+    @Test
+    void guardedTextReadsBack() throws IOException {
+        assertThat(SpreadsheetCsv.asText("=1+1")).isEqualTo("'=1+1");
+        assertThat(read("row_id,amount\n'=1+1,1\n" + SpreadsheetCsv.asText("'x") + ",", UTF_8))
+                .containsExactly("=1+1 100", "'x null");
+    }
+
+    @Test
+    void namesWhatItCannotRead() {
+        refuses("row_id;amount\na;1.234", "line 2: amount \"1.234\" could have a decimal mark");
+        refuses("row_id,amount\na,1.234", "has more than 2 decimals");
+        refuses("row_id,amount\na,1.2E+11", "scientific notation");
+        refuses("row_id,amount\na,99999999999999999999", "too large");
+        refuses("row_id,amount\na,1,50", "more cells than the header");
+        refuses("row_id,amount\na,ten", "not a number");
+        refuses("row_id,sum\na,1", "no column amount or gross");
+        refuses("row_id,amount,Amount\na,1,2", "two columns named amount");
+        refuses("", "is empty");
+    }
+
+    private void refuses(String text, String message) {
+        assertThatThrownBy(() -> read(text, UTF_8)).hasMessageContaining(message);
+    }
+}
