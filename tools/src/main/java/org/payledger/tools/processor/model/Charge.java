@@ -1,5 +1,6 @@
 package org.payledger.tools.processor.model;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param payment the ledger's id; notifications use it when it is known, and the key otherwise
  */
-public record Charge(@Nullable String key, @Nullable String payment, long amount, String currency) {
+public record Charge(@JsonProperty("payment_key") @Nullable String key, @Nullable String payment, long amount,
+        String currency) {
     public Charge {
         if (key == null && payment == null) throw new IllegalArgumentException("give payment or payment_key");
         if (amount < 1 || amount >= 1L << 53) throw new IllegalArgumentException("amount must be 1 to 2^53-1");
