@@ -1,0 +1,129 @@
+package org.payledger.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.net.Address;
+import org.payledger.storage.files.Disk;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Reads and writes records as JSON files that people may edit. The files hold secrets, so only their owner may read
+ * them, and an error names the field at fault but never quotes the file.
+ */
+public final class ConfigFiles {
+    public static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .annotationIntrospector(new RequiredUnlessNullable())
+            .changeDefaultPropertyInclusion(include -> include.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .addMixIn(Address.class, AddressAsText.class).build();
+
+    private ConfigFiles() {}
+
+    /** Reads a file whose {@code format} field must have the given value. */
+    public static <T> T read(Path file, int format, Class<T> type) throws IOException {
+        JsonNode tree;
+        try {
+            tree = MAPPER.readTree(Files.readAllBytes(file));
+        } catch (JacksonException e) {
+            throw new IOException(file + " is not valid JSON, or repeats a field"
+                    + (e.getLocation() == null ? "" : ", at line " + e.getLocation().getLineNr()));
+        }
+        int found = tree.path("format").asInt(0);
+        if (found != format) {
+            throw new IOException(file + " has format " + found + ", and this release knows only format " + format);
+        }
+        return convert(file, tree, type);
+    }
+
+    /** A copy of a file's contents with its JSON form changed. */
+    public static NodeConfig edited(Path file, NodeConfig config, Consumer<ObjectNode> edit) throws IOException {
+        ObjectNode tree = MAPPER.valueToTree(config);
+        edit.accept(tree);
+        return convert(file, tree, NodeConfig.class);
+    }
+
+    public static void write(Path file, Object value) throws IOException {
+        writePrivately(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    }
+
+    /** Replaces a file atomically and durably with one that only its owner can read. */
+    public static void writePrivately(Path file, String text) throws IOException {
+        Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+        // A temporary file is private from the moment that it exists.
+        Path draft = Files.write(Files.createTempFile(directory, ".draft", ""), text.getBytes(UTF_8));
+        Disk.sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Disk.sync(directory);
+    }
+
+    private static <T> T convert(Path file, JsonNode tree, Class<T> type) throws IOException {
+        try {
+            return MAPPER.treeToValue(tree, type);
+        } catch (JacksonException e) {
+            String field = e.getPath().stream()
+                    .map(step -> step.getPropertyName() == null ? "" + step.getIndex() : step.getPropertyName())
+                    .collect(Collectors.joining("."));
+            String problem = e instanceof UnrecognizedPropertyException
+                    ? "no such setting"
+                    : e.getCause() instanceof IllegalArgumentException invalid
+                            ? invalid.getMessage()
+                            : "missing, null or of the wrong type";
+            throw new IOException(file + ": " + (field.isEmpty() ? "" : field + ": ") + problem);
+        }
+    }
+
+    private abstract static class AddressAsText {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        public static Address parse(String text) {
+            return Address.parse(text);
+        }
+
+        @JsonValue
+        @Override
+        public abstract String toString();
+    }
+
+    private static final class RequiredUnlessNullable extends JacksonAnnotationIntrospector {
+        @Override
+        public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+            return isRequired(member);
+        }
+
+        @Override
+        public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
+            return JsonSetter.Value.construct(isRequired(member) ? Nulls.FAIL : Nulls.DEFAULT, Nulls.FAIL);
+        }
+
+        private static boolean isRequired(Annotated member) {
+            return member instanceof AnnotatedParameter parameter && parameter.getDeclaringClass().isRecord()
+                    && !parameter.getDeclaringClass().getRecordComponents()[parameter.getIndex()].getAnnotatedType()
+                            .isAnnotationPresent(Nullable.class);
+        }
+    }
+}

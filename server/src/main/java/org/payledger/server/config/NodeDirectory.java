@@ -1,0 +1,69 @@
+package org.payledger.server.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Where each of a node's files lives. All that the node stores is under {@link #data}. */
+public record NodeDirectory(Path root) {
+    public NodeDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    /** The directory that {@code init} and {@code up} give a node. */
+    public static NodeDirectory of(Path clusterDirectory, int node) {
+        return new NodeDirectory(clusterDirectory.resolve("node-" + node));
+    }
+
+    public Path config() {
+        return root.resolve("node.json");
+    }
+
+    /** The cluster map as it was when this directory was written, which is enough to find the current one. */
+    public Path firstMap() {
+        return root.resolve("map.json");
+    }
+
+    public Path jvmOptions() {
+        return root.resolve("jvm.options");
+    }
+
+    public Path pid() {
+        return root.resolve("pid");
+    }
+
+    public Path data() {
+        return root.resolve("data");
+    }
+
+    public Path latestMap() {
+        return data().resolve("map");
+    }
+
+    public Path apiKeys() {
+        return data().resolve("api-keys");
+    }
+
+    public Path consensus() {
+        return data().resolve("consensus");
+    }
+
+    /** A replica's working files, which every start rebuilds from its last checkpoint. */
+    public Path store(int shard) {
+        return data().resolve("stores").resolve("shard-" + shard);
+    }
+
+    public NodeConfig readConfig() throws IOException {
+        if (!Files.exists(config())) {
+            throw new IOException(root + " has no node.json: give a node's directory, as `payledger init` writes them");
+        }
+        return ConfigFiles.read(config(), NodeConfig.FORMAT, NodeConfig.class);
+    }
+
+    /** Changes {@code node.json}, unless the result is invalid. A running node does not notice. */
+    public void editConfig(Consumer<ObjectNode> edit) throws IOException {
+        ConfigFiles.write(config(), ConfigFiles.edited(config(), readConfig(), edit));
+    }
+}

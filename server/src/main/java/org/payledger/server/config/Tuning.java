@@ -1,0 +1,53 @@
+package org.payledger.server.config;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Optional settings. Each method gives a setting or its default, which follows the JVM's cores and heap. */
+public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThreads, @Nullable Integer peerThreads,
+        @Nullable Integer electionTimeoutMs, @Nullable Integer checkpointLogMb, @Nullable Integer rebuildAfterSeconds,
+        @Nullable String witnessDirectory) {
+    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null);
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    public Tuning {
+        atLeast("store_memory_mb", storeMemoryMb, 16);
+        atLeast("http_threads", httpThreads, 1);
+        atLeast("peer_threads", peerThreads, 1);
+        atLeast("election_timeout_ms", electionTimeoutMs, 50);
+        atLeast("checkpoint_log_mb", checkpointLogMb, 1);
+        atLeast("rebuild_after_seconds", rebuildAfterSeconds, 1);
+    }
+
+    public long storeMemoryBytes() {
+        return storeMemoryMb == null ? Runtime.getRuntime().maxMemory() / 3 : (long) storeMemoryMb << 20;
+    }
+
+    /** Fewer loops make larger batches, and the shards need cores too. */
+    public int httpLoops() {
+        return requireNonNullElse(httpThreads, Math.max(1, CORES / 3));
+    }
+
+    public int peerLoops() {
+        return requireNonNullElse(peerThreads, Math.clamp(CORES / 8, 1, 4));
+    }
+
+    public Duration electionTimeout() {
+        return Duration.ofMillis(requireNonNullElse(electionTimeoutMs, 200));
+    }
+
+    public long checkpointLogBytes() {
+        return (long) requireNonNullElse(checkpointLogMb, 128) << 20;
+    }
+
+    /** Long enough for a reboot, so that one does not start a copy of the node's data. */
+    public Duration rebuildAfter() {
+        return Duration.ofSeconds(requireNonNullElse(rebuildAfterSeconds, 600));
+    }
+
+    private static void atLeast(String name, @Nullable Integer value, int least) {
+        if (value != null && value < least) throw new IllegalArgumentException(name + " must be at least " + least);
+    }
+}

@@ -1,0 +1,61 @@
+package org.payledger.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.net.Address;
+
+class NodeConfigTest {
+    private static final String SECRET = "hushhushhushhushhushhushhushhush";
+    private static final String VALID = """
+            {"format": 1, "node": 0, "http_listen": "127.0.0.1:7400", "peer_listen": "[::1]:7401",
+             "peer_secret": "%s", "api_key_hash": "ab", "webhook_secrets": ["whsec_hush"]}""".formatted(SECRET);
+
+    @TempDir
+    private Path root;
+
+    @Test
+    void keepsEditsInAPrivateFile() throws IOException {
+        var directory = directoryWith(VALID);
+        directory.editConfig(json -> json.putObject("peer_overrides").put("2", "localhost:9"));
+        assertThat(directory.readConfig().peerOverrides()).isEqualTo(Map.of(2, new Address("localhost", 9)));
+        assertThat(directory.readConfig().peerListen()).isEqualTo(new Address("::1", 7401));
+        assertThat(directory.readConfig().toString()).doesNotContain("hush");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.config())))
+                .isEqualTo("rw-------");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "format": 1      | "format": 2                               | has format 2
+            "node": 0        | "node": 0, "nod": 1                       | nod: no such setting
+            "node": 0        | "node": 0, "node": 1                      | repeats a field, at line 1
+            "node": 0        | "node": "whsec_hush"                      | node: missing, null or of the wrong type
+            "node": 0        | "node": 0, "tuning": {"http_threads": 0}  | http_threads must be at least 1
+            "node": 0        | "node": 0, "tls": {"key": "k"}            | tls.authority: missing
+            "api_key_hash": "ab", | ''                                   | api_key_hash: missing
+            "ab"             | null                                      | api_key_hash: missing, null
+            127.0.0.1:7400   | 127.0.0.1                                 | http_listen: '127.0.0.1' is not an address
+            127.0.0.1:7400   | 0.0.0.0:7400                              | needs tls
+            "whsec_hush"     | whsec_hush                                | not valid JSON
+            """)
+    void namesTheMistakeWithoutQuotingSecrets(String from, String to, String message) throws IOException {
+        assertThatThrownBy(directoryWith(VALID.replace(from, to))::readConfig).isInstanceOf(IOException.class)
+                .hasMessageContaining(message).hasMessageNotContaining("hush").hasNoCause();
+    }
+
+    private NodeDirectory directoryWith(String config) throws IOException {
+        var directory = new NodeDirectory(root);
+        Files.writeString(directory.config(), config);
+        return directory;
+    }
+}
