@@ -1,6 +1,20 @@
 package org.payledger.tools;
 
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.export.ExportCommand;
+import org.payledger.tools.lookup.ExceptionsCommand;
+import org.payledger.tools.lookup.PaymentsCommand;
+import org.payledger.tools.lookup.ShowCommand;
+import org.payledger.tools.lookup.SnapshotCommand;
+import org.payledger.tools.lookup.StatementCommand;
+import org.payledger.tools.money.HoldCommand;
+import org.payledger.tools.money.PayCommand;
+import org.payledger.tools.money.RefundCommand;
+import org.payledger.tools.money.ReverseCommand;
+import org.payledger.tools.money.TransferCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -8,18 +22,33 @@ import picocli.CommandLine.ScopeType;
 
 /** The {@code payledger} command. */
 @Command(name = "payledger", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT, subcommands = {
+        AccountCommand.class,
+        PayCommand.class,
+        TransferCommand.class,
+        RefundCommand.class,
+        HoldCommand.class,
+        ReverseCommand.class,
+        ShowCommand.class,
+        StatementCommand.class,
+        PaymentsCommand.class,
+        ExceptionsCommand.class,
+        SnapshotCommand.class,
+        ExportCommand.class,
         HelpCommand.class,
 }, description = "A double-entry ledger that applies every payment exactly once.")
 public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
+        System.exit(commandLine().setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8)).execute(args));
     }
 
     /** The command with all its subcommands, ready to execute. */
     public static CommandLine commandLine() {
-        return new CommandLine(new Main()).setExecutionExceptionHandler(CommandFailure::report)
+        CommandLine line = new CommandLine(new Main());
+        line.getCommandSpec().version("payledger " + Main.class.getPackage().getImplementationVersion());
+        return line.setExecutionExceptionHandler(CommandFailure::report)
                 .setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false).setUsageHelpAutoWidth(true);
     }
 }

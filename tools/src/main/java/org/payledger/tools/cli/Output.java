@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Prints a command's result as readable text or, with {@code --json}, as JSON. */
 public final class Output {
-    private static final Pattern NUMBER = Pattern.compile("([-+]?[0-9][0-9,.]*)?");
+    private static final Pattern NUMBER = Pattern.compile("([-+]?[0-9][0-9,.]*( [A-Z]{3})?)?");
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202a-\\u202e\\u2066-\\u2069]");
 
     @Spec(Spec.Target.MIXEE)

@@ -150,6 +150,14 @@ public final class SpreadsheetCsv implements AutoCloseable {
         return new Column(name, index, mark);
     }
 
+    /** The names in the header, as written, other than those of these columns. */
+    public List<String> namesExcept(Column... used) {
+        List<String> names = header.sample.get(header.row).getFields();
+        return names.stream().map(String::strip)
+                .filter(name -> Stream.of(used).noneMatch(column -> column.present() && column.name.equals(name)))
+                .toList();
+    }
+
     /** Moves to the next row that is not empty. Returns false at the end. */
     public boolean next() {
         try {

@@ -1,0 +1,46 @@
+package org.payledger.tools.accounts;
+
+import org.payledger.client.model.NewAccount;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.Money;
+import org.payledger.tools.cli.Output;
+import org.payledger.tools.lookup.Views;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code payledger account}. */
+@Command(name = "account", description = "Create accounts, singly or from a CSV file.", subcommands = {
+        AccountCommand.Create.class, ImportCommand.class})
+public final class AccountCommand {
+    @Command(name = "create", description = "Create one account. Repeating the command changes nothing.")
+    static final class Create implements Runnable {
+        @Parameters(index = "0", paramLabel = "ID", description = "1 to 128 of A-Z a-z 0-9 _ . -")
+        private String id;
+
+        @Parameters(index = "1", paramLabel = "KIND", description = "customer or merchant")
+        private NewAccount.Kind kind;
+
+        @Parameters(index = "2", paramLabel = "CURRENCY", converter = Money.Code.class)
+        private String currency;
+
+        @Option(names = "--opening-balance", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = Money.HELP)
+        private long openingBalance;
+
+        @Option(names = "--credit-limit", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = "How far below zero the balance may go.")
+        private long creditLimit;
+
+        @Mixin
+        private ClusterOptions cluster;
+
+        @Mixin
+        private Output output;
+
+        @Override
+        public void run() {
+            var account = new NewAccount(id, kind, currency, openingBalance, creditLimit);
+            new Views(output).account(cluster.client().createAccount(account).join().orThrow());
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package org.payledger.tools.cli;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Currency;
+import java.util.Locale;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Amounts on the command line. They are typed in minor units, as in the API, and shown in major ones. */
+public final class Money {
+    public static final String HELP = "In minor units: 1250 is 12.50 USD.";
+
+    private Money() {}
+
+    /** How many digits of an amount follow the decimal mark. */
+    public static int decimals(String currency) {
+        try {
+            return Math.max(0, Currency.getInstance(currency).getDefaultFractionDigits());
+        } catch (IllegalArgumentException _) {
+            throw new CommandFailure("\"" + currency + "\" is not an ISO 4217 currency code, such as USD");
+        }
+    }
+
+    /** Such as {@code -1,234.50 USD}. */
+    public static String format(BigInteger minorUnits, String currency) {
+        int decimals = decimals(currency);
+        return String.format(Locale.ROOT, "%,." + decimals + "f %s", new BigDecimal(minorUnits, decimals), currency);
+    }
+
+    public static String format(long minorUnits, String currency) {
+        return format(BigInteger.valueOf(minorUnits), currency);
+    }
+
+    /** Reads an amount. It refuses a decimal mark, which shows that major units were meant. */
+    public static final class MinorUnits implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            if (text.matches("[0-9]{1,18}")) return Long.parseLong(text);
+            throw new TypeConversionException(
+                    "'" + text + "' is not a whole number of minor units (1250 is 12.50 USD)");
+        }
+    }
+
+    /** Reads a currency code in either case. */
+    public static final class Code implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            return text.toUpperCase(Locale.ROOT);
+        }
+    }
+}

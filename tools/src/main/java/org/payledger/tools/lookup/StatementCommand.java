@@ -1,0 +1,49 @@
+package org.payledger.tools.lookup;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Statement;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.Money;
+import org.payledger.tools.cli.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code payledger statement}. */
+@Command(name = "statement", description = "List an account's entries, oldest first, with a running balance.")
+public final class StatementCommand implements Runnable {
+    @Parameters(paramLabel = "ACCOUNT")
+    private String account;
+
+    @Mixin
+    private Window window;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public void run() {
+        LedgerClient client = cluster.client();
+        String currency = ShowCommand.found(client.account(account), "account", account).currency();
+        Statement whole = client.statement(account, window.from, window.to);
+        List<Statement.Line> lines = window.take(whole.entries(), output);
+
+        var rows = new ArrayList<List<Object>>();
+        BigInteger balance = whole.openingBalance();
+        rows.add(List.of(window.from == null ? "" : window.from, "(start)", "", "", Money.format(balance, currency)));
+        for (Statement.Line line : lines) {
+            balance = balance.add(BigInteger.valueOf(line.amount()));
+            rows.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
+                    Money.format(balance, currency)));
+        }
+        rows.add(List.of(whole.asOf(), "(end)", "", "", Money.format(whole.closingBalance(), currency)));
+        output.table(List.of("time", "type", "transaction", "amount", "balance"), rows,
+                new Statement(whole.openingBalance(), whole.closingBalance(), whole.asOf(), lines));
+    }
+}

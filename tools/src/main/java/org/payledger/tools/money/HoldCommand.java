@@ -1,0 +1,95 @@
+package org.payledger.tools.money;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.Capture;
+import org.payledger.client.model.NewHold;
+import org.payledger.tools.cli.Money;
+import org.payledger.tools.cli.Output;
+import org.payledger.tools.lookup.Views;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code payledger hold}. */
+@Command(name = "hold", description = "Set a customer's money aside, then capture or void it.", subcommands = {
+        HoldCommand.Place.class, HoldCommand.Take.class, HoldCommand.Release.class})
+public final class HoldCommand {
+    @Command(name = "place", description = "Set money aside for a merchant.")
+    static final class Place implements Runnable {
+        @Parameters(index = "0", paramLabel = "CUSTOMER")
+        private String customer;
+
+        @Parameters(index = "1", paramLabel = "MERCHANT")
+        private String merchant;
+
+        @Parameters(index = "2", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = Money.HELP)
+        private long amount;
+
+        @Parameters(index = "3", paramLabel = "CURRENCY", converter = Money.Code.class)
+        private String currency;
+
+        @Option(names = "--expires-in", paramLabel = "SECONDS", description = "Default: 7 days")
+        private @Nullable Long expiresIn;
+
+        @Mixin
+        private Metadata metadata;
+
+        @Mixin
+        private Keyed keyed;
+
+        @Mixin
+        private Output output;
+
+        @Override
+        public void run() {
+            var hold = new NewHold(customer, merchant, amount, currency, expiresIn, metadata.fields());
+            new Views(output).hold(keyed.send(output, customer, (client, key) -> client.placeHold(key, hold)));
+        }
+    }
+
+    @Command(name = "capture", description = "Pay some or all of a hold, and release the rest.")
+    static final class Take implements Runnable {
+        @Parameters(index = "0", paramLabel = "HOLD")
+        private String hold;
+
+        @Parameters(index = "1", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = Money.HELP)
+        private long amount;
+
+        @Option(names = "--fee", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = "Default: 0")
+        private long fee;
+
+        @Mixin
+        private Metadata metadata;
+
+        @Mixin
+        private Keyed keyed;
+
+        @Mixin
+        private Output output;
+
+        @Override
+        public void run() {
+            var capture = new Capture(amount, fee, metadata.fields());
+            new Views(output)
+                    .payment(keyed.send(output, null, (client, key) -> client.captureHold(key, hold, capture)));
+        }
+    }
+
+    @Command(name = "void", description = "Release a hold.")
+    static final class Release implements Runnable {
+        @Parameters(paramLabel = "HOLD")
+        private String hold;
+
+        @Mixin
+        private Keyed keyed;
+
+        @Mixin
+        private Output output;
+
+        @Override
+        public void run() {
+            new Views(output).hold(keyed.send(output, null, (client, key) -> client.voidHold(key, hold)));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package org.payledger.tools.money;
+
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.Keys;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.Outcome;
+import org.payledger.client.model.Problem;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Output;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What every command that moves money shares: its key and metadata, and how its outcome is reported. */
+final class Keyed {
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(names = "--key", paramLabel = "KEY", description = "The idempotency key. The same command with the same key moves nothing again. Default: new")
+    private @Nullable String key;
+
+    /**
+     * Sends a write and returns what it made.
+     *
+     * @param payer the account with which to tag a new key, if it is known
+     */
+    <T> T send(Output output, @Nullable String payer,
+            BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
+        LedgerClient client = cluster.client();
+        String used = key != null ? key : payer != null ? Keys.random(payer) : UUID.randomUUID().toString();
+        if (key == null) {
+            // Before sending: whoever interrupts the command needs the key to finish it safely.
+            output.err().println("key: " + used);
+            output.err().flush();
+        }
+        return switch (write.apply(client, used).join()) {
+            case Outcome.Applied<T>(T value, boolean replayed) -> {
+                if (replayed) output.err().println("replayed: this key had been applied, and nothing moved again");
+                yield value;
+            }
+            case Outcome.Refused<T>(Problem problem) -> throw new CommandFailure("refused: " + problem);
+            case Outcome.Unknown<T>(Problem problem) -> throw new CommandFailure("the outcome is unknown (" + problem
+                    + "). Run the same command again with --key '" + used + "'", CommandFailure.UNKNOWN);
+        };
+    }
+}

@@ -1,0 +1,38 @@
+package org.payledger.tools.money;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.NewRefund;
+import org.payledger.tools.cli.Money;
+import org.payledger.tools.cli.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code payledger refund}. */
+@Command(name = "refund", description = "Return some or all of a payment to its customer.")
+public final class RefundCommand implements Runnable {
+    @Parameters(index = "0", paramLabel = "PAYMENT", description = "The payment's id.")
+    private String payment;
+
+    @Parameters(index = "1", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = Money.HELP)
+    private long amount;
+
+    @Option(names = "--refund", paramLabel = "ID", description = "The processor's id for this refund, so that its later notice moves nothing again.")
+    private @Nullable String refund;
+
+    @Mixin
+    private Metadata metadata;
+
+    @Mixin
+    private Keyed keyed;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public void run() {
+        var request = new NewRefund(payment, amount, refund, metadata.fields());
+        output.fields(keyed.send(output, null, (client, key) -> client.refund(key, request)));
+    }
+}
