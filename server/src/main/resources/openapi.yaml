@@ -1,0 +1,891 @@
+openapi: 3.1.0
+info:
+  title: payledger
+  version: 0.1.0
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    A double-entry ledger that applies every payment exactly once. Any node answers any request.
+
+    Amounts are integers in minor units. A fraction, an exponent or a string is an error, and so is an unknown or
+    repeated field or query parameter. Balances are exact integers of any size. Credits are positive.
+
+    After a 429, a 503 or no answer, the outcome is unknown: send the same request with the same key.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - apiKey: []
+
+paths:
+  /v1/accounts:
+    post:
+      operationId: createAccount
+      summary: Create an account
+      description: Idempotent by id. The same body replays; another is 422 `account_exists`.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewAccount'}}}
+      responses:
+        '201': {$ref: '#/components/responses/Account'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{id}:
+    get:
+      operationId: getAccount
+      summary: Read an account and its balance
+      description: Holds everything acknowledged before the read began or, with `as_of`, everything up to that time.
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/as_of'
+      responses:
+        '200': {$ref: '#/components/responses/Account'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{id}/sub_accounts:
+    get:
+      operationId: listSubAccounts
+      summary: List the parts of an account, one for each shard that has posted to it
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: The parts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [shard, balance, rights]
+                      properties:
+                        shard: {type: integer}
+                        balance: {type: integer}
+                        rights: {type: integer, description: What this shard may debit without asking another.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/accounts/{id}/entries:
+    get:
+      operationId: listEntries
+      summary: Read an account's statement, oldest first
+      description: The first page fixes the range in the cursor, so paging neither skips nor repeats.
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page of entries, with the balances at both ends of the whole range.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, next_cursor, opening_balance, closing_balance, as_of]
+                properties:
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [transaction, type, amount, time]
+                      properties:
+                        transaction: {type: string}
+                        type: {$ref: '#/components/schemas/TransactionType'}
+                        amount: {type: integer}
+                        time: {$ref: '#/components/schemas/Time'}
+                        payment: {type: string}
+                  next_cursor: {$ref: '#/components/schemas/NextCursor'}
+                  opening_balance: {type: integer}
+                  closing_balance: {type: integer}
+                  as_of: {$ref: '#/components/schemas/Time'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/payments:
+    post:
+      operationId: createPayment
+      summary: Move money from a customer to a merchant and the fee account
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewPayment'}}}
+      responses:
+        '201': {$ref: '#/components/responses/Payment'}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: findPayments
+      summary: Find a payment by its key, or list an account's payments
+      description: Give exactly one of `key`, `merchant` and `customer`. A key that was refused returns that refusal.
+      parameters:
+        - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: merchant, in: query, schema: {type: string}}
+        - {name: customer, in: query, schema: {type: string}}
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: With `key`, the payment as it is now. Otherwise a page of payments, oldest first.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: '#/components/schemas/Payment'
+                  - type: object
+                    required: [data, next_cursor]
+                    properties:
+                      data: {type: array, items: {$ref: '#/components/schemas/Payment'}}
+                      next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/payments/{id}:
+    get:
+      operationId: getPayment
+      summary: Read a payment as it is now
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {$ref: '#/components/responses/Payment'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/payments/{id}/timeline:
+    get:
+      operationId: getTimeline
+      summary: List a payment's transactions, oldest first
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: The payment, then each fact that changed it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/refunds:
+    post:
+      operationId: createRefund
+      summary: Refund all or part of a payment
+      description: The processor's later notice of the same refund id moves nothing again.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [payment, amount]
+              properties:
+                payment: {type: string}
+                amount: {$ref: '#/components/schemas/Amount'}
+                refund: {$ref: '#/components/schemas/Key', description: The refund's id. Generated if absent.}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+      responses:
+        '201':
+          description: The refund.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, payment, amount, transaction, created]
+                properties:
+                  id: {type: string}
+                  payment: {type: string}
+                  amount: {type: integer}
+                  transaction: {type: string}
+                  created: {$ref: '#/components/schemas/Time'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/transfers:
+    post:
+      operationId: createTransfer
+      summary: Move money between two accounts
+      description: A top-up is from `funding:USD`, and a payout is to it. `disputes:` and `owed:` take no transfers.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [from, to, amount, currency]
+              properties:
+                from: {type: string}
+                to: {type: string}
+                amount: {$ref: '#/components/schemas/Amount'}
+                currency: {$ref: '#/components/schemas/Currency'}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+      responses:
+        '201': {$ref: '#/components/responses/Transfer'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/transfers/{id}:
+    get:
+      operationId: getTransfer
+      summary: Read a transfer
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {$ref: '#/components/responses/Transfer'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/transactions:
+    post:
+      operationId: createTransaction
+      summary: Post several legs atomically
+      description: The legs must sum to zero in each currency.
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [legs]
+              properties:
+                legs: {type: array, minItems: 2, maxItems: 64, items: {$ref: '#/components/schemas/Leg'}}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+      responses:
+        '201': {$ref: '#/components/responses/Transaction'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/transactions/{id}:
+    get:
+      operationId: getTransaction
+      summary: Read any transaction
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {$ref: '#/components/responses/Transaction'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/reversals:
+    post:
+      operationId: createReversal
+      summary: Undo a transfer or a multi-leg transaction, once, with opposite entries
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [transaction]
+              properties:
+                transaction: {type: string}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+      responses:
+        '201': {$ref: '#/components/responses/Transaction'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/holds:
+    post:
+      operationId: createHold
+      summary: Reserve a customer's funds for a merchant
+      parameters:
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [customer, merchant, amount, currency]
+              properties:
+                customer: {$ref: '#/components/schemas/AccountId'}
+                merchant: {$ref: '#/components/schemas/AccountId'}
+                amount: {$ref: '#/components/schemas/Amount'}
+                currency: {$ref: '#/components/schemas/Currency'}
+                expires_in: {type: integer, minimum: 1, maximum: 31536000, default: 604800, description: Seconds.}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+      responses:
+        '201': {$ref: '#/components/responses/Hold'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/holds/{id}:
+    get:
+      operationId: getHold
+      summary: Read a hold as it is now
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {$ref: '#/components/responses/Hold'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/holds/{id}/capture:
+    post:
+      operationId: captureHold
+      summary: Turn all or part of a hold into a payment, and release the rest
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [amount, fee]
+              properties:
+                amount: {$ref: '#/components/schemas/Amount'}
+                fee: {$ref: '#/components/schemas/AmountOrZero'}
+                metadata: {$ref: '#/components/schemas/Metadata'}
+      responses:
+        '201': {$ref: '#/components/responses/Payment'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/holds/{id}/void:
+    post:
+      operationId: voidHold
+      summary: Release a hold
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/Idempotency-Key'
+      requestBody:
+        content: {application/json: {schema: {type: object, additionalProperties: false}}}
+      responses:
+        '201': {$ref: '#/components/responses/Hold'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/batch:
+    post:
+      operationId: batch
+      summary: Send up to 1,000 account creations and keyed requests at once
+      description: Items are independent and run concurrently. An invalid item gets its own 400.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [path, body]
+                    properties:
+                      path: {type: string, examples: [/v1/payments]}
+                      key: {$ref: '#/components/schemas/Key'}
+                      body: {type: object}
+      responses:
+        '200': {$ref: '#/components/responses/Results'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/notifications:
+    post:
+      operationId: notify
+      summary: Record a fact from the processor
+      description: Signed as the Standard Webhooks specification says. Any order and any repetition end in the same state.
+      security:
+        - webhookSignature: []
+      parameters:
+        - $ref: '#/components/parameters/webhook-id'
+        - $ref: '#/components/parameters/webhook-timestamp'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Notification'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        '202': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/notifications/batch:
+    post:
+      operationId: notifyBatch
+      summary: Record up to 1,000 facts under one signature
+      security:
+        - webhookSignature: []
+      parameters:
+        - $ref: '#/components/parameters/webhook-id'
+        - $ref: '#/components/parameters/webhook-timestamp'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [notifications]
+              properties:
+                notifications: {type: array, maxItems: 1000, items: {$ref: '#/components/schemas/Notification'}}
+      responses:
+        '200': {$ref: '#/components/responses/Results'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/exceptions:
+    get:
+      operationId: listExceptions
+      summary: List the matters that need an operator
+      parameters:
+        - {name: status, in: query, schema: {enum: [open, closed], default: open}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page of exceptions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, next_cursor]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/Exception'}}
+                  next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/exceptions/{id}/close:
+    post:
+      operationId: closeException
+      summary: Close an exception with a note
+      parameters:
+        - $ref: '#/components/parameters/id'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [note]
+              properties:
+                note: {type: string, minLength: 1, maxLength: 1000}
+      responses:
+        '200':
+          description: The exception.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Exception'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/snapshots:
+    post:
+      operationId: createSnapshot
+      summary: Fix a time that covers everything acknowledged so far
+      description: The ledger as of that time never changes. A read-only key may ask.
+      responses:
+        '201':
+          description: The time, and the sum of all balances in each currency used.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [as_of, totals]
+                properties:
+                  as_of: {$ref: '#/components/schemas/Time'}
+                  totals: {type: object, additionalProperties: {type: integer}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/balances:
+    get:
+      operationId: listBalances
+      summary: List every account's balance as of one time
+      description: Without `as_of`, the first page takes a snapshot. Unused built-in accounts may go unlisted.
+      parameters:
+        - $ref: '#/components/parameters/as_of'
+        - {name: partition, in: query, description: Lists one partition alone., schema: {type: integer, minimum: 0}}
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page of balances.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, next_cursor]
+                properties:
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, currency, balance]
+                      properties:
+                        id: {type: string}
+                        currency: {$ref: '#/components/schemas/Currency'}
+                        balance: {type: integer}
+                  next_cursor: {$ref: '#/components/schemas/NextCursor'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/feed:
+    get:
+      operationId: describeFeed
+      summary: Count the change feed's partitions
+      responses:
+        '200':
+          description: Partitions are numbered from 0. Their number only grows.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partitions]
+                properties:
+                  partitions: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/feed/{partition}:
+    get:
+      operationId: readFeed
+      summary: Read one partition's transactions in order, without gaps
+      parameters:
+        - {name: partition, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: A page of transactions. The cursor is never null; ask again with it for what comes later.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, next_cursor]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/Transaction'}}
+                  next_cursor: {type: string}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/api_keys:
+    get:
+      operationId: listApiKeys
+      summary: List the API keys (admin)
+      responses:
+        '200':
+          description: Every key that has not been revoked, without its secret.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, items: {$ref: '#/components/schemas/ApiKey'}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: createApiKey
+      summary: Create an API key (admin)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, role]
+              properties:
+                name: {type: string, minLength: 1, maxLength: 100}
+                role: {$ref: '#/components/schemas/Role'}
+      responses:
+        '201':
+          description: The key. Only this answer holds its secret.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ApiKey'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/api_keys/{id}:
+    delete:
+      operationId: revokeApiKey
+      summary: Revoke an API key (admin)
+      description: The last admin key cannot be revoked.
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: The key that was revoked.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ApiKey'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /health:
+    get:
+      operationId: getHealth
+      summary: Ask whether this node has caught up and can serve
+      security: []
+      responses:
+        '200':
+          description: It can.
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {const: ready}}}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics
+      security: []
+      responses:
+        '200': {description: Prometheus text., content: {text/plain: {}}}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: Read this file
+      security: []
+      responses:
+        '200': {description: This file., content: {application/yaml: {}}}
+
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer}
+    webhookSignature: {type: apiKey, in: header, name: webhook-signature}
+
+  parameters:
+    id: {name: id, in: path, required: true, schema: {type: string}}
+    as_of: {name: as_of, in: query, description: A past time. A future one is 400., schema: {$ref: '#/components/schemas/Time'}}
+    from: {name: from, in: query, description: Only what came after this time., schema: {$ref: '#/components/schemas/Time'}}
+    to: {name: to, in: query, description: Only what came up to this time. Defaults to now., schema: {$ref: '#/components/schemas/Time'}}
+    cursor: {name: cursor, in: query, description: The `next_cursor` of the page before., schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    Idempotency-Key:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: Bare or quoted. A key that starts `{account}` with the payer's id saves one step.
+      schema: {$ref: '#/components/schemas/Key'}
+    webhook-id: {name: webhook-id, in: header, required: true, schema: {type: string}}
+    webhook-timestamp: {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
+
+  headers:
+    Idempotent-Replayed:
+      description: Present when the status and body are those of an earlier answer, byte for byte.
+      schema: {const: 'true'}
+
+  responses:
+    Account:
+      description: The account.
+      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Account'}}}
+    Payment:
+      description: The payment.
+      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Payment'}}}
+    Transfer:
+      description: The transfer.
+      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Transfer'}}}
+    Transaction:
+      description: The transaction.
+      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Transaction'}}}
+    Hold:
+      description: The hold.
+      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      content: {application/json: {schema: {$ref: '#/components/schemas/Hold'}}}
+    Receipt:
+      description: The fact is durable. 200 if it is applied; 202 if it is kept for a key that has no payment yet.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {enum: [applied, parked]}
+    Results:
+      description: Each item's own answer, in order.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results]
+            properties:
+              results:
+                type: array
+                items:
+                  type: object
+                  required: [status, replayed, body]
+                  properties:
+                    status: {type: integer}
+                    replayed: {type: boolean}
+                    body: {type: object}
+    Problem:
+      description: An RFC 9457 problem document. A 429 or 503 comes with `Retry-After`.
+      headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
+
+  schemas:
+    AccountId: {type: string, pattern: '^[A-Za-z0-9_.-]{1,128}$'}
+    Amount: {type: integer, minimum: 1, maximum: 9007199254740991}
+    AmountOrZero: {type: integer, minimum: 0, maximum: 9007199254740991}
+    Currency: {type: string, pattern: '^[A-Z]{3}$', description: An ISO 4217 code.}
+    Key: {type: string, pattern: '^[ -~]{1,255}$'}
+    Time: {type: string, format: date-time, examples: ['2027-01-05T14:30:00.000000Z']}
+    NextCursor: {type: [string, 'null'], description: Null on the last page.}
+    Role: {enum: [read-only, read-write, admin]}
+    Metadata:
+      type: object
+      description: Part of the body that a key is bound to.
+      maxProperties: 20
+      propertyNames: {minLength: 1, maxLength: 64}
+      additionalProperties: {type: string, maxLength: 500}
+    NewAccount:
+      type: object
+      additionalProperties: false
+      required: [id, kind, currency]
+      properties:
+        id: {$ref: '#/components/schemas/AccountId'}
+        kind: {enum: [customer, merchant]}
+        currency: {$ref: '#/components/schemas/Currency'}
+        opening_balance: {$ref: '#/components/schemas/AmountOrZero', description: 'Comes from `funding:`.'}
+        credit_limit: {$ref: '#/components/schemas/AmountOrZero'}
+    Account:
+      type: object
+      required: [id, kind, currency, balance, held, owed, available, credit_limit, sub_accounts]
+      properties:
+        id: {type: string}
+        kind: {enum: [customer, merchant, fees, funding, disputes, owed]}
+        currency: {$ref: '#/components/schemas/Currency'}
+        balance: {type: integer}
+        held: {type: integer, description: Reserved by open holds.}
+        owed: {type: integer, description: Debt that later funds repay first.}
+        available: {type: integer, description: balance + credit_limit - held - owed}
+        credit_limit: {type: integer}
+        sub_accounts: {type: integer, description: How many shards hold a part of it.}
+    NewPayment:
+      type: object
+      additionalProperties: false
+      required: [customer, merchant, amount, fee, currency]
+      properties:
+        customer: {$ref: '#/components/schemas/AccountId'}
+        merchant: {$ref: '#/components/schemas/AccountId'}
+        amount: {$ref: '#/components/schemas/Amount'}
+        fee: {$ref: '#/components/schemas/AmountOrZero', description: At most the amount. The merchant gets the rest.}
+        currency: {$ref: '#/components/schemas/Currency'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+    Payment:
+      type: object
+      required: [id, status, customer, merchant, amount, fee, currency, metadata, created, amount_refunded,
+                 amount_disputed, refunds, disputes, entries]
+      properties:
+        id: {type: string}
+        status: {enum: [pending, failed, succeeded]}
+        customer: {type: string}
+        merchant: {type: string}
+        amount: {type: integer}
+        fee: {type: integer}
+        currency: {$ref: '#/components/schemas/Currency'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        created: {$ref: '#/components/schemas/Time'}
+        amount_refunded: {type: integer, description: 'Succeeded refunds, capped at the amount.'}
+        amount_disputed: {type: integer, description: 'Open and lost disputes, capped at the amount.'}
+        refunds:
+          type: array
+          items:
+            type: object
+            required: [id, amount, status]
+            properties: {id: {type: string}, amount: {type: integer}, status: {enum: [succeeded, failed]}}
+        disputes:
+          type: array
+          items:
+            type: object
+            required: [id, amount, status]
+            properties: {id: {type: string}, amount: {type: integer}, status: {enum: [open, lost, won]}}
+        entries:
+          type: array
+          description: The payment's current net for each account.
+          items: {$ref: '#/components/schemas/Entry'}
+    Entry:
+      type: object
+      required: [account, amount]
+      properties: {account: {type: string}, amount: {type: integer}}
+    Leg:
+      type: object
+      additionalProperties: false
+      required: [account, amount, currency]
+      properties:
+        account: {type: string}
+        amount: {type: integer, description: Negative for a debit.}
+        currency: {$ref: '#/components/schemas/Currency'}
+    Transfer:
+      type: object
+      required: [id, from, to, amount, currency, metadata, created, entries]
+      properties:
+        id: {type: string}
+        from: {type: string}
+        to: {type: string}
+        amount: {type: integer}
+        currency: {$ref: '#/components/schemas/Currency'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        created: {$ref: '#/components/schemas/Time'}
+        entries: {type: array, items: {$ref: '#/components/schemas/Entry'}}
+    TransactionType:
+      enum: [opening, payment, transfer, transaction, notification, refund, hold, hold_end, reversal, shortfall, repayment]
+    Transaction:
+      type: object
+      required: [id, type, time, entries]
+      properties:
+        id: {type: string}
+        type: {$ref: '#/components/schemas/TransactionType'}
+        time: {$ref: '#/components/schemas/Time'}
+        entries: {type: array, items: {$ref: '#/components/schemas/Leg'}}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        payment: {type: string}
+        fact:
+          type: object
+          required: [type]
+          properties:
+            type: {$ref: '#/components/schemas/FactType'}
+            refund: {type: string}
+            dispute: {type: string}
+            amount: {type: integer}
+        hold: {type: string}
+        reverses: {type: string}
+    Hold:
+      type: object
+      required: [id, status, customer, merchant, amount, currency, metadata, expires, created]
+      properties:
+        id: {type: string}
+        status: {enum: [open, captured, voided, expired]}
+        customer: {type: string}
+        merchant: {type: string}
+        amount: {type: integer}
+        currency: {$ref: '#/components/schemas/Currency'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        expires: {$ref: '#/components/schemas/Time'}
+        created: {$ref: '#/components/schemas/Time'}
+        payment: {type: string}
+    FactType:
+      enum: [payment.succeeded, payment.failed, refund.succeeded, refund.failed, dispute.opened, dispute.lost, dispute.won]
+    Notification:
+      type: object
+      description: Refund and dispute types carry that refund's or dispute's id and amount.
+      additionalProperties: false
+      required: [id, type]
+      oneOf: [{required: [payment]}, {required: [payment_key]}]
+      properties:
+        id: {$ref: '#/components/schemas/Key'}
+        type: {$ref: '#/components/schemas/FactType'}
+        payment: {type: string}
+        payment_key: {$ref: '#/components/schemas/Key'}
+        refund: {$ref: '#/components/schemas/Key'}
+        dispute: {$ref: '#/components/schemas/Key'}
+        amount: {$ref: '#/components/schemas/Amount'}
+    Exception:
+      type: object
+      required: [id, kind, subject, detail, created, status]
+      properties:
+        id: {type: string}
+        kind: {enum: [contradiction, excess, unmatched, unknown_payment, pending_too_long]}
+        subject: {type: string}
+        detail: {type: string}
+        created: {$ref: '#/components/schemas/Time'}
+        status: {enum: [open, closed]}
+        note: {type: string}
+    ApiKey:
+      type: object
+      required: [id, name, role]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        role: {$ref: '#/components/schemas/Role'}
+        created: {$ref: '#/components/schemas/Time', description: Absent for the key that the cluster began with.}
+        secret: {type: string}
+    Problem:
+      type: object
+      required: [type, title, status, code, detail, retryable]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        retryable: {type: boolean}
+        code:
+          enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, too_large, insufficient_funds,
+                 account_not_found, payment_not_found, transaction_not_found, hold_not_found, exception_not_found,
+                 api_key_not_found, currency_mismatch, wrong_account_kind, idempotency_key_expired,
+                 idempotency_key_reused, account_exists, already_reversed, not_reversible, refund_exceeds_payment,
+                 refund_exists, hold_ended, capture_exceeds_hold, last_admin_key, too_many_api_keys, overloaded,
+                 unavailable]

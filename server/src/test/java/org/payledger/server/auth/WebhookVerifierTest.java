@@ -1,0 +1,57 @@
+package org.payledger.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.standardwebhooks.Webhook;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.payledger.server.http.Problem;
+
+class WebhookVerifierTest {
+    private static final long NOW = 1_800_000_000;
+    private static final byte[] BODY = "{\"note\":\"é\"}".getBytes(UTF_8);
+
+    private final String old = Secrets.newWebhookSecret();
+    private final String fresh = Secrets.newWebhookSecret();
+    private final WebhookVerifier verifier = new WebhookVerifier(List.of(old, fresh),
+            InstantSource.fixed(Instant.ofEpochSecond(NOW)));
+
+    private void verify(String secret, long seconds) {
+        verifier.verify("id", Long.toString(seconds), new WebhookSigner(secret).sign("id", seconds, BODY), BODY);
+    }
+
+    @Test
+    void signsAsTheSpecificationsOwnLibraryDoes() throws Exception {
+        assertThat(new WebhookSigner(old).sign("id", NOW, BODY))
+                .isEqualTo(new Webhook(old).sign("id", NOW, new String(BODY, UTF_8)));
+    }
+
+    @Test
+    void acceptsEitherLiveSecretAmongSeveralSignatures() {
+        assertThatCode(() -> {
+            verify(old, NOW - 300);
+            verify(fresh, NOW + 300);
+            verifier.verify("id", "" + NOW, "v1a,x v1,AAAA " + new WebhookSigner(fresh).sign("id", NOW, BODY), BODY);
+        }).doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesStaleForeignAndAlteredMessages() {
+        String signature = new WebhookSigner(old).sign("id", NOW, BODY);
+        List<Runnable> attempts = List.of(() -> verify(old, NOW - 301), () -> verify(old, NOW + 301),
+                () -> verify(old, Long.MIN_VALUE), () -> verify(Secrets.newWebhookSecret(), NOW),
+                () -> verifier.verify("other", "" + NOW, signature, BODY),
+                () -> verifier.verify("id", "" + NOW, signature, new byte[0]),
+                () -> verifier.verify("id", "soon", signature, BODY), () -> verifier.verify("id", "" + NOW, "", BODY),
+                () -> verifier.verify("id", "" + NOW, null, BODY));
+        for (Runnable attempt : attempts) {
+            assertThatThrownBy(attempt::run).isInstanceOfSatisfying(Problem.class,
+                    problem -> assertThat(problem.status()).isEqualTo(401));
+        }
+    }
+}
