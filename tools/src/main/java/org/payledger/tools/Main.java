@@ -3,6 +3,7 @@ package org.payledger.tools;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import org.payledger.tools.accounts.AccountCommand;
+import org.payledger.tools.bench.BenchCommand;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.export.ExportCommand;
 import org.payledger.tools.lookup.ExceptionsCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
         ExceptionsCommand.class,
         SnapshotCommand.class,
         ExportCommand.class,
+        BenchCommand.class,
         HelpCommand.class,
 }, description = "A double-entry ledger that applies every payment exactly once.")
 public final class Main {

@@ -1,0 +1,109 @@
+package org.payledger.tools.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.cli.Output;
+import org.payledger.tools.processor.Notifications;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code payledger bench}. */
+@Command(name = "bench", sortOptions = false, description = {
+        "Offer load on a fixed schedule, check every answer, and report latency.",
+        "Starts a temporary cluster unless one is named. What it writes to a named cluster stays there for ever. Exits 1 on any mismatch."})
+public final class BenchCommand implements Callable<Integer> {
+    private static final Duration TRIAL = Duration.ofSeconds(10);
+    private static final Duration TRIAL_WARM_UP = Duration.ofSeconds(3);
+
+    /** @param highestRate what a search found; 0 if no rate held */
+    record Result(List<StepReport> steps, @Nullable Integer highestRate, List<StepReport.Latency> otherCalls,
+            long balancesChecked, long mismatches,
+            List<String> firstMismatches) {}
+
+    @Mixin
+    private LoadOptions load;
+
+    @Mixin
+    private TargetOptions targetOptions;
+
+    @Option(names = "--shared", description = "Others write to the cluster too, so don't check its fee and dispute balances.")
+    private boolean shared;
+
+    @Option(names = "--start-at", paramLabel = "TIME", description = "Open the accounts, then wait for this RFC 3339 time, to start with other machines.")
+    private @Nullable Instant startAt;
+
+    @Option(names = "--other-calls", description = "Afterwards, time each other call of the API, one at a time.")
+    private boolean otherCalls;
+
+    @Mixin
+    private Output output;
+
+    private final List<StepReport> reports = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        load.validate();
+        try (Target target = targetOptions.open();
+                Bench bench = new Bench(load.workload(),
+                        target.settings().withConnections(load.connectionsPerThread(), load.pipeline),
+                        new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared,
+                        output.err())) {
+            bench.openAccounts();
+            if (startAt != null) Thread.sleep(Duration.between(Instant.now(), startAt));
+            Integer highest = null;
+            if (load.search) highest = search(bench, load.steps().getFirst(), target);
+            else
+                load.steps().forEach(step -> offer(bench, step, target.midway()));
+            long checked = bench.checkBalances();
+            Result result = new Result(reports, highest, otherCalls ? bench.timeOtherCalls() : List.of(), checked,
+                    bench.mismatches().count(),
+                    bench.mismatches().first());
+            output.print(result, () -> print(result));
+            return result.mismatches() == 0 ? 0 : 1;
+        }
+    }
+
+    private int search(Bench bench, Step first, Target target) {
+        return RateSearch.highest(first.rate(),
+                rate -> offer(bench,
+                        first.at(rate, reports.isEmpty() ? first.warmUp() : shorter(TRIAL_WARM_UP, first.warmUp()),
+                                shorter(TRIAL, first.measured())),
+                        () -> {}),
+                rate -> offer(bench, first.at(rate, shorter(TRIAL_WARM_UP, first.warmUp()), first.measured()),
+                        target.midway()));
+    }
+
+    private static Duration shorter(Duration one, Duration other) {
+        return one.compareTo(other) < 0 ? one : other;
+    }
+
+    /** Returns whether the step held its p99. After a mismatch the books are wrong, so no more load is offered. */
+    private boolean offer(Bench bench, Step step, Runnable midway) {
+        if (bench.mismatches().count() > 0) return false;
+        StepReport report = bench.offer(step, midway);
+        reports.add(report);
+        output.err().println(report.summary());
+        output.err().flush();
+        return report.holds(load.p99Millis);
+    }
+
+    private void print(Result result) {
+        if (!reports.isEmpty()) StepReport.print(reports.getLast().latencies(), output);
+        if (otherCalls) StepReport.print(result.otherCalls(), output);
+        reports.forEach(report -> output.out().println(report.summary()));
+        if (result.highestRate() != null) {
+            output.out().printf(Locale.ROOT, "highest rate with p99 within %.0f ms: %d payments/s%n", load.p99Millis,
+                    result.highestRate());
+        }
+        result.firstMismatches().forEach(mismatch -> output.out().println("MISMATCH: " + mismatch));
+        output.out().printf(Locale.ROOT, "checked every answer and %,d final balances: %,d mismatches%n",
+                result.balancesChecked(), result.mismatches());
+    }
+}

@@ -1,0 +1,76 @@
+package org.payledger.tools.bench;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.processor.model.Fact;
+import org.payledger.tools.processor.model.Standing;
+
+/** A payment of the run, and how far the notifications of its fate have got. They are sent one at a time. */
+final class Payment {
+    private static final Standing PENDING = Standing.after(List.of());
+
+    final String key;
+    final int customer;
+    final int merchant;
+    final long amount;
+    final long fee;
+    String id = "";
+    /** Hashes of the first answer, which a replay must repeat. */
+    int bytesDigest;
+    int createdDigest;
+    List<Fact> fate = List.of();
+    int factsSent;
+    int factsAcknowledged;
+    long nextFactDueNanos;
+
+    Payment(String key, int customer, int merchant, long amount, long fee) {
+        this.key = key;
+        this.customer = customer;
+        this.merchant = merchant;
+        this.amount = amount;
+        this.fee = fee;
+    }
+
+    Standing.Split split(int facts) {
+        return standing(facts).split(amount, fee);
+    }
+
+    private Standing standing(int facts) {
+        return facts == 0 ? PENDING : Standing.after(fate.subList(0, facts));
+    }
+
+    /** Whether the body is this payment, exactly as the first {@code facts} of its fate leave it. */
+    boolean matches(Answer.Body body, int facts, String customerId, String merchantId, String currency) {
+        Standing standing = standing(facts);
+        return id.equals(body.id()) && customerId.equals(body.customer()) && merchantId.equals(body.merchant())
+                && amount == body.amount() && fee == body.fee() && currency.equals(body.currency())
+                && body.created() != null && createdDigest == body.created().hashCode()
+                && standing.status().equals(body.status()) && standing.amountRefunded(amount) == body.amountRefunded()
+                && standing.amountDisputed(amount) == body.amountDisputed()
+                && standing.split(amount, fee).equals(split(body.entries(), customerId, merchantId));
+    }
+
+    private static Standing.@Nullable Split split(@Nullable List<Answer.Entry> entries, String customerId,
+            String merchantId) {
+        if (entries == null) return null;
+        long customer = 0;
+        long merchant = 0;
+        long fees = 0;
+        long disputes = 0;
+        for (Answer.Entry entry : entries) {
+            if (entry.account().equals(customerId)) customer += entry.amount();
+            else if (entry.account().equals(merchantId)) merchant += entry.amount();
+            else if (entry.account().startsWith("fees:")) fees += entry.amount();
+            else if (entry.account().startsWith("disputes:")) disputes += entry.amount();
+            else
+                return null;
+        }
+        return new Standing.Split(customer, merchant, fees, disputes);
+    }
+
+    @Override
+    public String toString() {
+        return "payment " + id + " (key " + key + ", amount " + amount + ", fee " + fee + ", facts "
+                + fate.subList(0, factsSent) + ")";
+    }
+}

@@ -1,0 +1,129 @@
+package org.payledger.tools.bench;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.load.LoadClient;
+import org.payledger.tools.load.Request;
+import org.payledger.tools.load.Response;
+import org.payledger.tools.processor.Notifications;
+import org.payledger.tools.processor.model.Event;
+
+/**
+ * Sends one loop's requests, singly or in batches, again and again until each has a final answer. A batch leaves when
+ * it is full or has lingered. Bodies are ASCII JSON.
+ */
+final class Sender {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final long LINGER_MILLIS = 2;
+    private static final long RESEND_MILLIS = 20;
+    private static final Answer.Body NO_BODY = Answer.Body.unreadable("no body");
+
+    private record Item<T>(T content, Consumer<Answer> done, long giveUpNanos, boolean resent) {}
+
+    private final LoadClient client;
+    private final Notifications signer;
+    private final int batchSize;
+    private final Batcher<String> requests;
+    private final Batcher<Event> notifications;
+    private long resends;
+
+    Sender(LoadClient client, Notifications signer, int batchSize) {
+        this.client = client;
+        this.signer = signer;
+        this.batchSize = batchSize;
+        requests = new Batcher<>(items -> Request.post("/v1/batch",
+                ("{\"requests\":[" + String.join(",", items) + "]}").getBytes(ISO_8859_1)));
+        notifications = new Batcher<>(signer::batch);
+    }
+
+    /** How many times a request was sent again because its outcome was unknown. */
+    long resends() {
+        return resends;
+    }
+
+    void get(String path, Consumer<Answer> done) {
+        single(Request.get(path), done);
+    }
+
+    void post(String path, @Nullable String key, String json, Consumer<Answer> done) {
+        if (batchSize > 1) {
+            requests.add(key == null
+                    ? "{\"path\":\"" + path + "\",\"body\":" + json + "}"
+                    : "{\"path\":\"" + path + "\",\"key\":\"" + key + "\",\"body\":" + json + "}", done);
+        } else {
+            byte[] body = json.getBytes(ISO_8859_1);
+            single(key == null ? Request.post(path, body) : Request.keyed(path, key, body), done);
+        }
+    }
+
+    void announce(Event event, Consumer<Answer> done) {
+        if (batchSize > 1) notifications.add(event, done);
+        else
+            single(signer.single(event), done);
+    }
+
+    private void single(Request request, Consumer<Answer> done) {
+        client.sendRetrying(request, PATIENCE, response -> {
+            resends += response.attempts() - 1;
+            done.accept(Answer.of(response));
+        });
+    }
+
+    private final class Batcher<T> {
+        private final Function<List<T>, Request> envelope;
+        private List<Item<T>> items = new ArrayList<>();
+        private long giveUpNanos;
+
+        Batcher(Function<List<T>, Request> envelope) {
+            this.envelope = envelope;
+        }
+
+        void add(T content, Consumer<Answer> done) {
+            if (items.isEmpty()) giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
+            add(new Item<>(content, done, giveUpNanos, false));
+        }
+
+        private void add(Item<T> item) {
+            List<Item<T>> batch = items;
+            batch.add(item);
+            if (batch.size() == batchSize) send(batch);
+            else if (batch.size() == 1) client.loop().schedule(() -> send(batch), LINGER_MILLIS, MILLISECONDS);
+        }
+
+        @SuppressWarnings("ReferenceEquality") // A batch that filled up has left before its timer fires.
+        private void send(List<Item<T>> batch) {
+            if (batch != items) return;
+            items = new ArrayList<>(batch.size());
+            client.sendRetrying(envelope.apply(batch.stream().map(Item::content).toList()), PATIENCE,
+                    response -> answer(batch, response));
+        }
+
+        private void answer(List<Item<T>> batch, Response response) {
+            resends += (long) batch.size() * (response.attempts() - 1);
+            List<Answer.Item> results = Answer.items(response, batch.size());
+            List<Item<T>> again = new ArrayList<>();
+            for (int i = 0; i < batch.size(); i++) {
+                Item<T> item = batch.get(i);
+                Answer.Item result = results.get(i);
+                if (Response.retryable(result.status()) && System.nanoTime() - item.giveUpNanos() < 0) {
+                    again.add(new Item<>(item.content(), item.done(), item.giveUpNanos(), true));
+                } else {
+                    item.done()
+                            .accept(new Answer(result.status(), result.replayed(),
+                                    item.resent() || response.attempts() > 1, 0,
+                                    Objects.requireNonNullElse(result.body(), NO_BODY)));
+                }
+            }
+            resends += again.size();
+            if (!again.isEmpty()) client.loop().schedule(() -> again.forEach(this::add), RESEND_MILLIS, MILLISECONDS);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package org.payledger.tools.bench;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** What one loop measured during one step; or, added up, all loops. Latencies are in microseconds. */
+final class Tally {
+    private static final int DIGITS = 3;
+
+    private final long fromNanos;
+    private final long untilNanos;
+    private final Map<Kind, Histogram> latencies = new EnumMap<>(Kind.class);
+    /** Payments acknowledged within the measured time, whenever they were due. */
+    long payments;
+    /** Payments that were due but never sent, because too many were outstanding. */
+    long unsent;
+    long resends;
+
+    Tally(long fromNanos, long untilNanos) {
+        this.fromNanos = fromNanos;
+        this.untilNanos = untilNanos;
+    }
+
+    void answered(Kind kind, long dueNanos, long nowNanos) {
+        if (measures(dueNanos)) latency(kind).recordValue(Math.max(0, nowNanos - dueNanos) / 1000);
+        if (kind.isPayment() && measures(nowNanos)) payments++;
+    }
+
+    private boolean measures(long nanos) {
+        return nanos - fromNanos >= 0 && nanos - untilNanos < 0;
+    }
+
+    Map<Kind, Histogram> latencies() {
+        return latencies;
+    }
+
+    Histogram latency(Kind kind) {
+        return latencies.computeIfAbsent(kind, _ -> new Histogram(DIGITS));
+    }
+
+    Histogram overall() {
+        Histogram all = new Histogram(DIGITS);
+        latencies.values().forEach(all::add);
+        return all;
+    }
+
+    void add(Tally other) {
+        other.latencies.forEach((kind, histogram) -> latency(kind).add(histogram));
+        payments += other.payments;
+        unsent += other.unsent;
+        resends += other.resends;
+    }
+}

@@ -1,0 +1,275 @@
+package org.payledger.tools.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.net.URLEncoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.payledger.tools.processor.model.Charge;
+import org.payledger.tools.processor.model.Event;
+import org.payledger.tools.processor.model.Fates;
+import org.payledger.tools.processor.model.Standing.Split;
+
+/** One loop's requests, and the check of each answer. The loop pays only from its own slice of the customers. */
+final class Traffic {
+    /** The standard mix, per payment. Notifications follow from {@link Fates#standard}. */
+    private static final double RETRIES = 0.02;
+    private static final double CUSTOMER_READS = 0.4;
+    private static final double MERCHANT_READS = 0.1;
+    private static final double LOOK_UPS = 0.2;
+    private static final double TRICKLE = 0.001;
+
+    private static final double LOG_MEDIAN_AMOUNT = Math.log(2500);
+    private static final double LOG_AMOUNT_DEVIATION = 1.1;
+    private static final long NOTIFICATION_DELAY_NANOS = 1_000_000_000;
+    private static final int REMEMBERED = 8192;
+    private static final Split NOTHING = new Split(0, 0, 0, 0);
+
+    /** Hears of each request as it leaves and as it is answered. */
+    interface Meter {
+        void sent(Kind kind);
+
+        void answered(Kind kind, long dueNanos);
+    }
+
+    private final int loop;
+    private final int firstCustomer;
+    private final int customerLimit;
+    private final Workload workload;
+    private final Population population;
+    private final Sender sender;
+    private final Balances balances;
+    private final Mismatches mismatches;
+    private final Meter meter;
+    private final SplittableRandom random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
+    private final Fates fates = Fates.standard(random.nextLong());
+    /** Payments whose next fact is waiting for its time, the earliest first. */
+    private final ArrayDeque<Payment> unannounced = new ArrayDeque<>();
+    /** The payments that retries and look-ups pick from. A new one takes a random place, so their ages vary. */
+    private final List<Payment> remembered = new ArrayList<>();
+    /** Each merchant's takings that no fact can still take back, so that paying them out must succeed. */
+    private final long[] payable;
+
+    Traffic(int loop, int loops, Workload workload, Population population, Sender sender, Balances balances,
+            Mismatches mismatches, Meter meter) {
+        this.loop = loop;
+        this.workload = workload;
+        this.population = population;
+        this.sender = sender;
+        this.balances = balances;
+        this.mismatches = mismatches;
+        this.meter = meter;
+        firstCustomer = (int) ((long) workload.customers() * loop / loops);
+        customerLimit = (int) (workload.customers() * (loop + 1L) / loops);
+        payable = new long[workload.merchants()];
+    }
+
+    /** Sends a new payment, and what the mix puts beside it. */
+    void arrive(Kind kind, long dueNanos) {
+        pay(kind, kind == Kind.FLASH_PAYMENT ? population.flashMerchant() : population.drawMerchant(random), dueNanos);
+        if (workload.paymentsAlone()) return;
+        if (chance(CUSTOMER_READS)) read(Kind.CUSTOMER_READ, drawPayer(), dueNanos);
+        if (chance(MERCHANT_READS)) {
+            read(Kind.MERCHANT_READ,
+                    kind == Kind.FLASH_PAYMENT ? population.flashMerchant() : population.drawMerchant(random),
+                    dueNanos);
+        }
+        if (chance(LOOK_UPS) && !remembered.isEmpty()) lookUp(drawRemembered(), dueNanos);
+        if (chance(RETRIES) && !remembered.isEmpty()) retry(drawRemembered(), dueNanos);
+        if (chance(TRICKLE)) read(Kind.FEE_READ, population.fees(), dueNanos);
+        if (chance(TRICKLE)) transfer(Kind.TOP_UP, drawCustomer(), 10 * drawAmount(), dueNanos);
+        if (chance(TRICKLE)) payOut(population.drawMerchant(random), dueNanos);
+    }
+
+    /** Sends the notifications that are due, and returns whether more are waiting. */
+    boolean announceDue(long nowNanos) {
+        while (!unannounced.isEmpty() && unannounced.element().nextFactDueNanos - nowNanos <= 0) {
+            announce(unannounced.remove());
+        }
+        return !unannounced.isEmpty();
+    }
+
+    private void pay(Kind kind, int merchant, long dueNanos) {
+        int customer = drawCustomer();
+        long amount = drawAmount();
+        String customerId = population.id(customer);
+        String merchantId = population.id(merchant);
+        Payment payment = new Payment(newKey(customerId), customer, merchant, amount,
+                Math.min(amount, 30 + amount * 29 / 1000));
+        Split split = payment.split(0);
+        book(payment, NOTHING, split, false);
+        meter.sent(kind);
+        sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
+            payment.id = Objects.requireNonNullElse(answer.body().id(), "");
+            payment.bytesDigest = answer.digest();
+            payment.createdDigest = Objects.hashCode(answer.body().created());
+            if (isFirstSuccess(answer)
+                    && payment.matches(answer.body(), 0, customerId, merchantId, workload.currency())) {
+                book(payment, NOTHING, split, true);
+                if (!workload.paymentsAlone()) follow(payment);
+            } else {
+                mismatches.add("expected a new " + payment, answer);
+            }
+            meter.answered(kind, dueNanos);
+        });
+    }
+
+    private static boolean isFirstSuccess(Answer answer) {
+        return answer.status() == 201 && (answer.resent() || !answer.replayed());
+    }
+
+    private String json(Payment payment, String customerId, String merchantId) {
+        return "{\"customer\":\"" + customerId + "\",\"merchant\":\"" + merchantId + "\",\"amount\":" + payment.amount
+                + ",\"fee\":"
+                + payment.fee + ",\"currency\":\"" + workload.currency() + "\"}";
+    }
+
+    private void follow(Payment payment) {
+        if (remembered.size() < REMEMBERED) remembered.add(payment);
+        else
+            remembered.set(random.nextInt(REMEMBERED), payment);
+        payment.fate = fates.of(charge(payment));
+        awaitNextFact(payment);
+    }
+
+    private Charge charge(Payment payment) {
+        return new Charge(payment.key, payment.id, payment.amount, workload.currency());
+    }
+
+    private void awaitNextFact(Payment payment) {
+        payment.nextFactDueNanos = System.nanoTime() + NOTIFICATION_DELAY_NANOS;
+        unannounced.add(payment);
+    }
+
+    private void announce(Payment payment) {
+        int fact = payment.factsSent++;
+        Split before = payment.split(fact);
+        Split after = payment.split(fact + 1);
+        book(payment, before, after, false);
+        Event event = new Event("evt_" + Long.toHexString(random.nextLong()), charge(payment), payment.fate.get(fact));
+        meter.sent(Kind.NOTIFICATION);
+        sender.announce(event, answer -> {
+            long dueNanos = payment.nextFactDueNanos;
+            if (answer.status() == 200) {
+                book(payment, before, after, true);
+                if (++payment.factsAcknowledged < payment.fate.size()) awaitNextFact(payment);
+                else
+                    payable[payment.merchant - workload.customers()] += after.merchant();
+            } else {
+                mismatches.add("expected 200 for the last fact of " + payment, answer);
+            }
+            meter.answered(Kind.NOTIFICATION, dueNanos);
+        });
+    }
+
+    private void book(Payment payment, Split before, Split after, boolean acknowledged) {
+        book(payment.customer, after.customer() - before.customer(), acknowledged);
+        book(payment.merchant, after.merchant() - before.merchant(), acknowledged);
+        book(population.fees(), after.fees() - before.fees(), acknowledged);
+        book(population.disputes(), after.disputes() - before.disputes(), acknowledged);
+    }
+
+    private void book(int account, long change, boolean acknowledged) {
+        if (change == 0) return;
+        if (acknowledged) population.acknowledged(loop, account, change);
+        else
+            population.sent(loop, account, change);
+    }
+
+    private void retry(Payment payment, long dueNanos) {
+        String customerId = population.id(payment.customer);
+        String merchantId = population.id(payment.merchant);
+        meter.sent(Kind.RETRY);
+        sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
+            if (answer.status() != 201 || !answer.replayed() || answer.digest() != payment.bytesDigest
+                    || !payment.matches(answer.body(), 0, customerId, merchantId, workload.currency())) {
+                mismatches.add("expected an exact replay of " + payment, answer);
+            }
+            meter.answered(Kind.RETRY, dueNanos);
+        });
+    }
+
+    private void lookUp(Payment payment, long dueNanos) {
+        int leastFacts = payment.factsAcknowledged;
+        String path = random.nextBoolean()
+                ? "/v1/payments/" + payment.id
+                : "/v1/payments?key=" + URLEncoder.encode(payment.key, US_ASCII);
+        meter.sent(Kind.LOOK_UP);
+        sender.get(path, answer -> {
+            boolean matched = false;
+            for (int facts = leastFacts; facts <= payment.factsSent && !matched; facts++) {
+                matched = payment.matches(answer.body(), facts, population.id(payment.customer),
+                        population.id(payment.merchant),
+                        workload.currency());
+            }
+            if (answer.status() != 200 || !matched) {
+                mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts", answer);
+            }
+            meter.answered(Kind.LOOK_UP, dueNanos);
+        });
+    }
+
+    private void read(Kind kind, int account, long dueNanos) {
+        meter.sent(kind);
+        balances.check(sender, account, () -> meter.answered(kind, dueNanos));
+    }
+
+    private void payOut(int merchant, long dueNanos) {
+        long amount = payable[merchant - workload.customers()];
+        payable[merchant - workload.customers()] = 0;
+        if (amount > 0) transfer(Kind.PAYOUT, merchant, -amount, dueNanos);
+    }
+
+    private void transfer(Kind kind, int account, long change, long dueNanos) {
+        String funding = "funding:" + workload.currency();
+        String from = change > 0 ? funding : population.id(account);
+        String to = change > 0 ? population.id(account) : funding;
+        String json = "{\"from\":\"" + from + "\",\"to\":\"" + to + "\",\"amount\":" + Math.abs(change)
+                + ",\"currency\":\""
+                + workload.currency() + "\"}";
+        book(account, change, false);
+        meter.sent(kind);
+        sender.post("/v1/transfers", newKey(population.id(account)), json, answer -> {
+            Answer.Body body = answer.body();
+            if (isFirstSuccess(answer) && from.equals(body.from()) && to.equals(body.to())
+                    && body.amount() == Math.abs(change)) {
+                book(account, change, true);
+            } else {
+                mismatches.add("expected a new transfer " + json, answer);
+            }
+            meter.answered(kind, dueNanos);
+        });
+    }
+
+    private String newKey(String payer) {
+        String uuid = new UUID((random.nextLong() & ~0xf000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE)
+                .toString();
+        return workload.tagged() ? "{" + payer + "}" + uuid : uuid;
+    }
+
+    private boolean chance(double probability) {
+        return random.nextDouble() < probability;
+    }
+
+    private int drawCustomer() {
+        return random.nextInt(firstCustomer, customerLimit);
+    }
+
+    /** Half of the reads are by someone who has just paid, as those are the ones that a stale answer would fail. */
+    private int drawPayer() {
+        return random.nextBoolean() && !unannounced.isEmpty() ? unannounced.getLast().customer : drawCustomer();
+    }
+
+    private Payment drawRemembered() {
+        return remembered.get(random.nextInt(remembered.size()));
+    }
+
+    private long drawAmount() {
+        return Math.clamp((long) Math.exp(random.nextGaussian(LOG_MEDIAN_AMOUNT, LOG_AMOUNT_DEVIATION)), 1,
+                10_000_000L);
+    }
+}
