@@ -16,6 +16,7 @@ import org.payledger.tools.money.PayCommand;
 import org.payledger.tools.money.RefundCommand;
 import org.payledger.tools.money.ReverseCommand;
 import org.payledger.tools.money.TransferCommand;
+import org.payledger.tools.processor.ProcessorCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
         ExportCommand.class,
         BenchCommand.class,
         HelpCommand.class,
+        ProcessorCommand.class,
 }, description = "A double-entry ledger that applies every payment exactly once.")
 public final class Main {
     private Main() {}
