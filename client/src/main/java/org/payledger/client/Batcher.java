@@ -58,8 +58,10 @@ final class Batcher {
                     new Problem(0, "overloaded", "this client already has " + maxPending + " writes pending")));
         }
         Call<T> call = new Call<>(transport, timeout, parser);
+        // Two stages, so that the place is free before the caller's callbacks run, and cancelling still frees it.
         CompletableFuture<Outcome<T>> outcome = call.outcome()
-                .whenComplete((result, failure) -> pending.decrementAndGet());
+                .whenComplete((result, failure) -> pending.decrementAndGet()).copy();
+        outcome.whenComplete((result, failure) -> call.outcome().cancel(false));
         enqueue(new Item(json, call, false));
         return outcome;
     }
@@ -67,6 +69,8 @@ final class Batcher {
     private void enqueue(Item item) {
         synchronized (this) {
             waiting.add(item);
+            // While every connection is stuck, expired writes would otherwise pile up.
+            if (waiting.size() > 2L * maxPending) waiting.removeIf(old -> old.call().outcome().isDone());
         }
         sendWaiting();
     }

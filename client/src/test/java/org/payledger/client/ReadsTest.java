@@ -1,0 +1,93 @@
+package org.payledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.payledger.client.FakeNode.problem;
+import static org.payledger.client.FakeNode.send;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.model.Balance;
+
+class ReadsTest {
+    private static LedgerClient client(FakeNode node) {
+        return LedgerClient.builder(List.of(node.url()), "secret").build();
+    }
+
+    @Test
+    void followsCursorsPastAnEmptyPageAndKeepsLargeBalancesExact() throws IOException {
+        String row = "[{\"id\":\"a\",\"currency\":\"USD\",\"balance\":18446744073709551617}]";
+        Iterator<String> pages = List.of(row + ",\"next_cursor\":\"a+b\"", "[],\"next_cursor\":\"c\"",
+                row + ",\"next_cursor\":null").iterator();
+        try (FakeNode node = new FakeNode(
+                (asked, exchange) -> send(exchange, 200, "{\"data\":" + pages.next() + "}"))) {
+            BigInteger large = new BigInteger("18446744073709551617");
+            assertThat(client(node).balances(Instant.EPOCH).stream().map(Balance::balance)).containsExactly(large,
+                    large);
+            assertThat(node.asked.get(1).target())
+                    .isEqualTo("/v1/balances?as_of=1970-01-01T00:00:00.000000Z&limit=1000&cursor=a%2Bb");
+        }
+    }
+
+    @Test
+    void idsAndKeysCannotChangeTheRequest() throws IOException {
+        try (FakeNode node = new FakeNode(
+                (asked, exchange) -> send(exchange, 404, problem(404, "payment_not_found")))) {
+            assertThat(client(node).payment("../x?y")).isEmpty();
+            assertThat(client(node).paymentByKey("{a} b&c=%s")).isEmpty();
+            assertThat(node.asked).extracting(FakeNode.Asked::target).containsExactly("/v1/payments/..%2Fx%3Fy",
+                    "/v1/payments?key=%7Ba%7D%20b%26c%3D%25s");
+        }
+    }
+
+    @Test
+    void aKeyThatWasRefusedIsNotMistakenForAnUnusedOne() throws IOException {
+        try (FakeNode node = new FakeNode(
+                (asked, exchange) -> send(exchange, 404, problem(404, "account_not_found")))) {
+            assertThatThrownBy(() -> client(node).paymentByKey("k")).isInstanceOfSatisfying(LedgerException.class,
+                    refusal -> assertThat(refusal.retryable()).isFalse());
+        }
+    }
+
+    @Test
+    void trustsTheGivenAuthorityAndNoOther(@TempDir Path dir) throws Exception {
+        char[] password = "password".toCharArray();
+        Path store = dir.resolve("node.p12");
+        Process keytool = new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool", "-genkeypair", "-alias",
+                "node", "-keyalg", "EC", "-dname", "CN=node", "-ext", "san=dns:localhost", "-keystore",
+                store.toString(),
+                "-storepass", "password").start();
+        assertThat(keytool.waitFor()).isZero();
+        KeyStore keys = KeyStore.getInstance(store.toFile(), password);
+        Path ca = Files.writeString(dir.resolve("ca.pem"), "-----BEGIN CERTIFICATE-----\n"
+                + Base64.getMimeEncoder().encodeToString(keys.getCertificate("node").getEncoded())
+                + "\n-----END CERTIFICATE-----\n");
+        KeyManagerFactory managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        managers.init(keys, password);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(managers.getKeyManagers(), null, null);
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(tls));
+
+        try (FakeNode node = new FakeNode(server, (asked, exchange) -> send(exchange, 200, "{\"partitions\":3}"))) {
+            assertThat(LedgerClient.builder(List.of(node.url()), "secret").trust(ca).build().partitions()).isEqualTo(3);
+            assertThatThrownBy(client(node).withTimeout(Duration.ofSeconds(1))::partitions)
+                    .isInstanceOf(LedgerException.class);
+            assertThat(node.asked).hasSize(1);
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package org.payledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.payledger.client.FakeNode.applied;
+import static org.payledger.client.FakeNode.failed;
+import static org.payledger.client.FakeNode.problem;
+import static org.payledger.client.FakeNode.send;
+import static org.payledger.client.FakeNode.sendResults;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Problem;
+
+class WritesTest {
+    private static final NewTransfer TRANSFER = new NewTransfer("a", "b", 1, "USD");
+
+    private static ClientBuilder client(FakeNode... nodes) {
+        return LedgerClient.builder(Stream.of(nodes).map(FakeNode::url).toList(), "secret");
+    }
+
+    @Test
+    void retriesWithTheSameKeyAndBodyUntilAnswered() throws IOException {
+        AtomicInteger attempts = new AtomicInteger();
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            switch (attempts.incrementAndGet()) {
+                case 1 -> exchange.close();
+                case 2 -> send(exchange, 503, problem(503, "unavailable"));
+                case 3 -> sendResults(exchange, asked, key -> failed(429, "overloaded"));
+                default -> sendResults(exchange, asked, FakeNode::applied);
+            }
+        })) {
+            assertThat(client(node).build().transfer("k", TRANSFER).join().orThrow().id()).isEqualTo("k");
+            assertThat(node.asked).hasSize(4).extracting(FakeNode.Asked::body).containsOnly(node.asked.get(0).body());
+            assertThat(node.asked.get(0).headers()).containsEntry("Authorization", List.of("Bearer secret"));
+        }
+    }
+
+    @Test
+    void aRefusalIsFinal() throws IOException {
+        try (FakeNode node = new FakeNode(
+                (asked, exchange) -> sendResults(exchange, asked, key -> failed(402, "insufficient_funds")))) {
+            assertThat(client(node).build().transfer("k", TRANSFER).join())
+                    .isEqualTo(new Outcome.Refused<>(new Problem(402, "insufficient_funds", "")));
+            assertThat(node.asked).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            404 | <html>Not Found</html>
+            400 | {"message": "a proxy's own error"}
+            500 | {"code": "internal", "retryable": false}
+            200 | {"results": []}
+            200 | {"results": [{"status": 201, "body": {"amount": "not a transfer"}}]}
+            """)
+    void anAnswerThatIsNotTheLedgersVerdictIsUnknown(int status, String body) throws IOException {
+        try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, status, body))) {
+            assertThat(client(node).timeout(Duration.ofMillis(300)).build().transfer("k", TRANSFER).join())
+                    .isInstanceOf(Outcome.Unknown.class);
+        }
+    }
+
+    @Test
+    void badCredentialsRefuseOnlyIfNoEarlierAttemptCouldHaveBeenApplied() throws IOException {
+        AtomicInteger attempts = new AtomicInteger();
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            if (attempts.incrementAndGet() > 1) send(exchange, 401, problem(401, "unauthorized"));
+        })) {
+            LedgerClient client = client(node).build();
+            assertThat(client.transfer("cut off", TRANSFER).join()).isInstanceOf(Outcome.Unknown.class);
+            assertThat(client.transfer("fresh", TRANSFER).join()).isInstanceOf(Outcome.Refused.class);
+        }
+    }
+
+    @Test
+    void waitsAsLongAsRetryAfterSays() throws IOException {
+        AtomicInteger attempts = new AtomicInteger();
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            exchange.getResponseHeaders().add("Retry-After", "1");
+            if (attempts.incrementAndGet() == 1) send(exchange, 429, problem(429, "overloaded"));
+            else
+                sendResults(exchange, asked, FakeNode::applied);
+        })) {
+            client(node).build().transfer("k", TRANSFER).join().orThrow();
+            assertThat(node.asked.get(1).nanos() - node.asked.get(0).nanos()).isGreaterThan(1_000_000_000L);
+        }
+    }
+
+    @Test
+    void leavesADeadNodeAndOneThatStallsInMidAnswer() throws IOException {
+        FakeNode dead = new FakeNode((asked, exchange) -> {});
+        try (FakeNode stalled = new FakeNode((asked, exchange) -> {
+            exchange.sendResponseHeaders(200, 100);
+            exchange.getResponseBody().flush();
+            new CountDownLatch(1).await();
+        }); FakeNode healthy = new FakeNode((asked, exchange) -> sendResults(exchange, asked, FakeNode::applied))) {
+            LedgerClient client = client(dead, stalled, healthy).attemptTimeout(Duration.ofMillis(400)).build();
+            dead.close();
+            for (int i = 0; i < 9; i++)
+                client.transfer("k" + i, TRANSFER).join().orThrow();
+            assertThat(stalled.asked.size()).isBetween(1, 2);
+        }
+    }
+
+    @Test
+    void writesThatWaitShareABatchAndEachGetsItsOwnAnswer() throws IOException {
+        CountDownLatch open = new CountDownLatch(1);
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            open.await();
+            sendResults(exchange, asked, FakeNode::applied);
+        })) {
+            LedgerClient client = client(node).connections(1).build();
+            var outcomes = IntStream.range(0, 1_501).mapToObj(i -> client.transfer("k" + i, TRANSFER)).toList();
+            open.countDown();
+            for (int i = 0; i < outcomes.size(); i++) {
+                assertThat(outcomes.get(i).join().orThrow().id()).isEqualTo("k" + i);
+            }
+            assertThat(node.asked).extracting(asked -> asked.keys().size()).containsExactly(1, 1_000, 500);
+        }
+    }
+
+    @Test
+    void anItemThatSpoilsItsBatchIsRefusedAlone() throws IOException {
+        CountDownLatch open = new CountDownLatch(1);
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            open.await();
+            if (asked.keys().contains("bad")) send(exchange, 413, problem(413, "too_large"));
+            else
+                sendResults(exchange, asked, FakeNode::applied);
+        })) {
+            LedgerClient client = client(node).connections(1).build();
+            var outcomes = Stream.of("first", "a", "bad", "b").map(key -> client.transfer(key, TRANSFER)).toList();
+            open.countDown();
+            assertThat(outcomes).extracting(outcome -> outcome.join().getClass().getSimpleName())
+                    .containsExactly("Applied", "Applied", "Refused", "Applied");
+        }
+    }
+
+    @Test
+    void aWritePastItsDeadlineIsUnknownAndIsNotSentLater() throws IOException {
+        CountDownLatch open = new CountDownLatch(1);
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            open.await();
+            sendResults(exchange, asked, FakeNode::applied);
+        })) {
+            LedgerClient client = client(node).connections(1).build();
+            var first = client.transfer("first", TRANSFER);
+            assertThat(client.withTimeout(Duration.ofMillis(50)).transfer("late", TRANSFER).join())
+                    .isInstanceOf(Outcome.Unknown.class);
+            open.countDown();
+            first.join().orThrow();
+            client.transfer("next", TRANSFER).join().orThrow();
+            assertThat(node.asked).flatExtracting(FakeNode.Asked::keys).containsExactly("first", "next");
+        }
+    }
+
+    @Test
+    void pendingWritesAreBoundedAndCancellingOneFreesItsPlace() throws IOException {
+        CountDownLatch open = new CountDownLatch(1);
+        try (FakeNode node = new FakeNode((asked, exchange) -> {
+            open.await();
+            sendResults(exchange, asked, key -> applied(key));
+        })) {
+            LedgerClient client = client(node).connections(1).maxPending(2).build();
+            client.transfer("first", TRANSFER);
+            var cancelled = client.transfer("cancelled", TRANSFER);
+            assertThatThrownBy(() -> client.transfer("over", TRANSFER).join().orThrow())
+                    .hasMessageStartingWith("overloaded");
+            cancelled.cancel(false);
+            var next = client.transfer("next", TRANSFER);
+            open.countDown();
+            next.join().orThrow();
+            assertThat(node.asked).flatExtracting(FakeNode.Asked::keys).containsExactly("first", "next");
+        }
+    }
+}
