@@ -1,0 +1,47 @@
+// Calls to the node that served the page. The key lives in this tab alone, and is never put in a cookie.
+
+const KEY = 'payledger.key';
+
+export const session = {
+  get key() { return sessionStorage.getItem(KEY); },
+  signIn(key) { sessionStorage.setItem(KEY, key); },
+  signOut(reason = '') {
+    sessionStorage.removeItem(KEY);
+    dispatchEvent(new CustomEvent('signedout', { detail: reason }));
+  },
+};
+
+/** A balance may be too large for a double, so such a number is read from its digits. */
+function exact(_, value, context) {
+  if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
+  if (!context) throw new Error('This browser is too old to read an amount this large exactly.');
+  return BigInt(context.source);
+}
+
+async function call(url, options) {
+  const response = await fetch(url, {
+    ...options,
+    headers: { authorization: `Bearer ${session.key}`, ...options.headers },
+    cache: 'no-store',
+    signal: AbortSignal.timeout(15_000),
+  }).catch(() => { throw new Error('This node does not answer.'); });
+  const body = JSON.parse(await response.text(), exact);
+  if (response.ok) return body;
+  if (response.status === 401) session.signOut('That key was not accepted.');
+  throw Object.assign(new Error(body.detail ?? body.code), { status: response.status, code: body.code });
+}
+
+/** A template tag that escapes each value as one path segment. */
+export function path(parts, ...values) {
+  return String.raw(parts, ...values.map(value => encodeURIComponent(value).replaceAll('%3A', ':')));
+}
+
+export function get(url, parameters = {}) {
+  const query = Object.entries(parameters).filter(([, value]) => value != null)
+    .map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join('&');
+  return call(query ? `${url}?${query}` : url, {});
+}
+
+export function post(url, body) {
+  return call(url, { method: 'POST', headers: { 'content-type': 'application/json' }, body: JSON.stringify(body) });
+}

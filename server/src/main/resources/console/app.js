@@ -1,0 +1,83 @@
+// Signing in, and choosing the page from the address.
+
+import { accountPage } from './account.js';
+import { get, path, session } from './api.js';
+import { exceptionsPage } from './exceptions.js';
+import { overviewPage } from './overview.js';
+import { holdPage, paymentPage, transactionPage } from './payment.js';
+import { alertBox, el, muted } from './ui.js';
+
+const main = document.querySelector('main');
+const PAGES_BY_PREFIX = { pay: paymentPage, hold: holdPage, trf: transactionPage, txn: transactionPage };
+let current = new AbortController();
+
+async function findPage(query) {
+  const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32}$/.exec(query)?.[1];
+  if (prefix) return PAGES_BY_PREFIX[prefix](query);
+  const unlessAbsent = error => { if (error.status !== 404 && error.status !== 400) throw error; };
+  const page = await accountPage(query).catch(unlessAbsent);
+  if (page) return page;
+  const payment = await get('/v1/payments', { key: query }).catch(error => {
+    if (error.code === 'payment_not_found' || error.status === 400) return null;
+    throw error.status < 429 ? new Error(`The request with that key was refused: ${error.message}`) : error;
+  });
+  if (!payment) throw new Error(`No account, id or payment key matches “${query}”.`);
+  return paymentPage(payment.id);
+}
+
+function page(signal) {
+  const [name, argument] = location.hash.split('/').slice(1).map(decodeURIComponent);
+  if (name === 'accounts') return accountPage(argument);
+  if (name === 'find') return findPage(argument);
+  if (name === 'exceptions') return exceptionsPage(argument === 'closed' ? 'closed' : 'open');
+  return overviewPage(signal);
+}
+
+function signInPage(reason) {
+  const key = el('input', { id: 'key', type: 'password', required: '', autocomplete: 'off', pattern: '\\s*[!-~]+\\s*' });
+  const onsubmit = event => {
+    event.preventDefault();
+    session.signIn(key.value.trim());
+    route();
+  };
+  return el('form', { class: 'card sign-in', onsubmit },
+    el('h1', {}, 'Sign in'),
+    muted('Any API key will do, such as api_key in cluster.json. It stays in this tab until you close it.'),
+    reason && alertBox(reason), el('label', { for: 'key' }, 'API key'), key,
+    el('button', { class: 'primary' }, 'Open the console'));
+}
+
+async function route(reason) {
+  // A link may carry the key in its fragment, which is never sent to a server.
+  if (location.hash.startsWith('#key=')) {
+    session.signIn(location.hash.slice('#key='.length));
+    history.replaceState(null, '', '#/');
+  }
+  current.abort();
+  current = new AbortController();
+  const { signal } = current;
+  document.body.classList.toggle('has-key', session.key != null);
+  for (const link of document.querySelectorAll('nav a')) {
+    link.classList.toggle('current', link.hash.split('/')[1] === (location.hash.split('/')[1] ?? ''));
+  }
+  let content;
+  try {
+    content = session.key == null ? signInPage(reason) : await page(signal);
+  } catch (error) {
+    content = alertBox(error.message);
+  }
+  if (signal.aborted) return;
+  main.replaceChildren(el('div', { class: 'stack' }, content));
+  main.querySelector('#key')?.focus();
+}
+
+document.querySelector('#search').addEventListener('submit', event => {
+  event.preventDefault();
+  const target = path`#/find/${event.target.elements.query.value.trim()}`;
+  if (location.hash === target) route();
+  else location.hash = target;
+});
+document.querySelector('#sign-out').addEventListener('click', () => session.signOut());
+addEventListener('signedout', event => route(event.detail));
+addEventListener('hashchange', () => route());
+route();

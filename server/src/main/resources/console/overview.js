@@ -1,0 +1,95 @@
+// The first page: the cluster as it is now. It polls only while it is in view.
+
+import { get } from './api.js';
+import { chart, legend, WINDOW_MS } from './chart.js';
+import { clusterMap } from './map.js';
+import { accountLink, alertBox, card, count, el, idLink, money, muted, number, table, tile, time, words } from './ui.js';
+
+const RECENT_ROWS = 6;
+const AUDIT_LAG_GOAL_SECONDS = 10;
+let samples = [];
+
+function tiles({ nodes, shards, traffic, audit, open_exceptions: exceptions }) {
+  const up = nodes.filter(node => node.state === 'up').length;
+  const led = shards.filter(shard => shard.leader != null).length;
+  const findings = audit?.findings.length ?? 0;
+  return [
+    tile('Payments per second', number(traffic.payments_per_second), 'whole cluster'),
+    tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms`),
+    tile('Nodes up', `${number(up)} of ${number(nodes.length)}`, `${number(led)} of ${count(shards.length, 'shard')} led`,
+      led < shards.length ? 'bad' : up < nodes.length ? 'warn' : 'good'),
+    audit
+      ? tile('Audit lag', `${number(audit.lag_seconds, 1)} s`, count(findings, 'finding'),
+        findings ? 'bad' : audit.lag_seconds > AUDIT_LAG_GOAL_SECONDS ? 'warn' : 'good')
+      : tile('Audit lag', '–', 'no report yet', 'warn'),
+    tile('Open exceptions', number(exceptions), el('a', { href: '#/exceptions' }, 'Review'),
+      exceptions ? 'warn' : 'good'),
+  ];
+}
+
+function charts() {
+  return [
+    card('Throughput', legend([['first', 'payments per second']]),
+      chart('Payments per second', samples, [{ field: 'payments_per_second', style: 'first' }])),
+    card('Latency', legend([['second', 'p99, ms'], ['first', 'median, ms']]),
+      chart('Latency', samples, [{ field: 'p99_ms', style: 'second' }, { field: 'p50_ms', style: 'first' }])),
+  ];
+}
+
+function recentRow({ id, type, fact, payment, entries, time: stamp }) {
+  const bySize = entries.toSorted((a, b) => a.amount - b.amount);
+  const [from, to] = [bySize[0], bySize.at(-1)];
+  return [time(stamp), words(fact?.type ?? type), idLink(payment ?? id), accountLink(from.account),
+    accountLink(to.account), money(-from.amount, from.currency)];
+}
+
+/** Samples one shard's feed at a time, so that its cost does not grow with the cluster. */
+function recentActivity() {
+  const content = el('div', {}, muted('Nothing has moved since this page opened.'));
+  let recent = [];
+  let turn = 0;
+  const refresh = async shards => {
+    if (content.matches(':hover') && recent.length) return;
+    const from = new Date(Date.now() - (1 + Math.min(shards.length, 5)) * 1000).toISOString();
+    const page = await get(`/v1/feed/${shards[turn++ % shards.length].id}`, { from, limit: 4 * RECENT_ROWS });
+    const fresh = page.data.filter(row => row.entries.length && !recent.some(old => old.id === row.id));
+    if (!fresh.length) return;
+    recent = [...fresh, ...recent].sort((a, b) => b.time.localeCompare(a.time)).slice(0, RECENT_ROWS);
+    content.replaceChildren(table(['Time (UTC)', 'Event', 'Id', 'From', 'To', '>Amount'], recent.map(recentRow)));
+  };
+  return { element: card('Recent activity', muted('a sample'), content), refresh };
+}
+
+export async function overviewPage(signal) {
+  const [alerts, tileRow, chartRow, map] = ['stack', 'tiles', 'columns', 'stack'].map(name => el('div', { class: name }));
+  const activity = recentActivity();
+  let drawn;
+
+  const show = status => {
+    const at = Date.now();
+    samples = [...samples.filter(sample => sample.at >= at - WINDOW_MS), { at, ...status.traffic }];
+    alerts.replaceChildren(...(status.audit?.findings ?? []).map(finding => alertBox(`Audit finding: ${finding}`)));
+    tileRow.replaceChildren(...tiles(status));
+    chartRow.replaceChildren(...charts());
+    const layout = JSON.stringify([status.nodes.map(node => [node.id, node.state, node.zone, node.url]),
+      status.shards.map(shard => [shard.id, shard.leader, shard.replicas])]);
+    if (layout !== drawn) map.replaceChildren(clusterMap(status));
+    drawn = layout;
+    // A shard without a leader has no feed, and the map already says so.
+    activity.refresh(status.shards).catch(() => {});
+  };
+
+  const poll = async () => {
+    if (signal.aborted) return;
+    const started = performance.now();
+    try {
+      if (!document.hidden || !drawn) show(await get('/v1/status'));
+    } catch (error) {
+      alerts.replaceChildren(alertBox(`${error.message} What is shown below is out of date.`));
+    }
+    // A slow answer means a large or struggling cluster, so it is asked less often.
+    setTimeout(poll, Math.min(5000, Math.max(1000, 5 * (performance.now() - started))));
+  };
+  await poll();
+  return [alerts, tileRow, chartRow, map, activity.element];
+}

@@ -1,0 +1,61 @@
+// A payment with its timeline, and the simpler pages of a transaction and of a hold.
+
+import { get, path } from './api.js';
+import { accountLink, badge, card, el, fields, heading, idLink, money, muted, table, tile, time, tone, words } from './ui.js';
+
+const entryTable = (entries, currency) => table(['Account', '>Amount'], entries.map(entry =>
+  [accountLink(entry.account), money(entry.amount, entry.currency ?? currency, { signed: true })]));
+
+const metadataCard = metadata => Object.keys(metadata ?? {}).length > 0 &&
+  card('Metadata', null, fields(Object.entries(metadata)));
+
+function step({ type, fact, entries, time: stamp }) {
+  const event = fact?.type ?? type;
+  return el('li', { class: tone(event.split('.').at(-1)) },
+    el('div', { class: 'card-head' },
+      el('h3', {}, words(event), ' ', el('span', { class: 'id' }, fact?.refund ?? fact?.dispute)), time(stamp)),
+    entries.length ? entryTable(entries) : muted('No money moved.'));
+}
+
+export async function paymentPage(id) {
+  const [payment, timeline] = await Promise.all([get(path`/v1/payments/${id}`), get(path`/v1/payments/${id}/timeline`)]);
+  const amount = value => money(value, payment.currency);
+  const adjustments = (title, parts) => parts.length > 0 && card(title, null,
+    table(['Id', 'Status', '>Amount'], parts.map(part => [part.id, badge(part.status), amount(part.amount)])));
+  return [
+    heading('Payment', payment.id, badge(payment.status)),
+    el('div', { class: 'tiles' },
+      tile('Amount', amount(payment.amount), [accountLink(payment.customer), ' to ', accountLink(payment.merchant)]),
+      tile('Fee', amount(payment.fee), 'as first charged'),
+      tile('Refunded', amount(payment.amount_refunded), 'refunds that succeeded'),
+      tile('Disputed', amount(payment.amount_disputed), 'open and lost disputes')),
+    el('div', { class: 'columns wide' },
+      card('Timeline', muted('UTC'), el('ol', { class: 'timeline' }, timeline.data.map(step))),
+      el('div', { class: 'stack' }, card('Net now', null, entryTable(payment.entries, payment.currency)),
+        adjustments('Refunds', payment.refunds), adjustments('Disputes', payment.disputes),
+        metadataCard(payment.metadata))),
+  ];
+}
+
+export async function transactionPage(id) {
+  const transaction = await get(path`/v1/transactions/${id}`);
+  const link = field => transaction[field] && idLink(transaction[field]);
+  return [
+    heading(words(transaction.type), transaction.id),
+    card('Details', null, fields([['Time (UTC)', time(transaction.time)], ['Payment', link('payment')],
+      ['Hold', link('hold')], ['Reverses', link('reverses')]])),
+    card('Entries', null, entryTable(transaction.entries)),
+    metadataCard(transaction.metadata),
+  ];
+}
+
+export async function holdPage(id) {
+  const hold = await get(path`/v1/holds/${id}`);
+  return [
+    heading('Hold', hold.id, badge(hold.status)),
+    card('Details', null, fields([['Amount', money(hold.amount, hold.currency)],
+      ['Customer', accountLink(hold.customer)], ['Merchant', accountLink(hold.merchant)],
+      ['Created (UTC)', time(hold.created)], ['Expires (UTC)', time(hold.expires)],
+      ['Payment', hold.payment && idLink(hold.payment)]])),
+  ];
+}
