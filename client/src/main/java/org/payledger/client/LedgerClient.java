@@ -207,6 +207,11 @@ public final class LedgerClient {
         return page(readPage(Query.of("/v1/feed/" + partition), cursor), Transaction.class);
     }
 
+    /** The first page of a partition's transactions after a time. Go on from its cursor with {@link #feed}. */
+    public Page<Transaction> feedAfter(int partition, Instant time) {
+        return page(readPage(Query.of("/v1/feed/" + partition).with("from", time), null), Transaction.class);
+    }
+
     public Pages<ExceptionCase> openExceptions() {
         return list(Query.of("/v1/exceptions").with("status", "open"), ExceptionCase.class);
     }

@@ -17,6 +17,7 @@ import org.payledger.tools.money.RefundCommand;
 import org.payledger.tools.money.ReverseCommand;
 import org.payledger.tools.money.TransferCommand;
 import org.payledger.tools.processor.ProcessorCommand;
+import org.payledger.tools.reconcile.ReconcileCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
         ExportCommand.class,
         BenchCommand.class,
         HelpCommand.class,
+        ReconcileCommand.class,
         ProcessorCommand.class,
 }, description = "A double-entry ledger that applies every payment exactly once.")
 public final class Main {

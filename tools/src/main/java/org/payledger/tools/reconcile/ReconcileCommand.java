@@ -1,0 +1,124 @@
+package org.payledger.tools.reconcile;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.Json;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Output;
+import org.payledger.tools.cli.Progress;
+import org.payledger.tools.cli.Times;
+import org.payledger.tools.reconcile.Difference.Finding;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code payledger reconcile}. */
+@Command(name = "reconcile", sortOptions = false, description = {
+        "Match a processor's settlement report against the ledger.",
+        "It lists what is missing on either side and what differs, and exits with 4 if anything does. Without --from "
+                + "and --to, the report must cover the whole ledger."})
+public final class ReconcileCommand implements Callable<Integer> {
+    /** The exit code when the report was read and does not match. */
+    public static final int MISMATCH = 4;
+    private static final int ROWS_PER_TABLE = 50_000;
+
+    private record Summary(long rows, long missingInLedger, long missingInReport, long differs, long excused,
+            Map<String, Long> skipped) {}
+
+    @Parameters(paramLabel = "REPORT.csv", description = "The simulated processor's, or Stripe's itemised balance report.")
+    private Path file;
+
+    @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "The report's start. "
+            + Times.HELP)
+    private @Nullable Instant from;
+
+    @Option(names = "--to", paramLabel = "TIME", converter = Times.class, description = "Its end, which it excludes.")
+    private @Nullable Instant to;
+
+    @Option(names = "--lateness", paramLabel = "SECONDS", description = "How long news may take to reach the ledger. Default: ${DEFAULT-VALUE}")
+    private int latenessSeconds = 900;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    private final List<Difference> unprinted = new ArrayList<>();
+    private final long[] counts = new long[Finding.values().length];
+
+    @Override
+    public Integer call() throws IOException {
+        if ((from != null && to != null && !from.isBefore(to)) || latenessSeconds < 0) {
+            throw new CommandFailure("--from must be before --to, and --lateness not negative",
+                    CommandLine.ExitCode.USAGE);
+        }
+        Summary summary;
+        try (var report = new Report(file); var progress = new Progress(output.err(), "rows and transactions")) {
+            var run = new Reconciliation(cluster.client(), from, to, Duration.ofSeconds(latenessSeconds), this::add,
+                    progress);
+            run.run(report);
+            summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],
+                    counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()], run.excused(),
+                    report.skipped());
+        }
+        printDifferences();
+        if (output.json()) output.out().println(Json.MAPPER.writeValueAsString(Map.of("summary", summary)));
+        else
+            describe(summary);
+        output.out().flush();
+        return summary.missingInLedger + summary.missingInReport + summary.differs == 0 ? 0 : MISMATCH;
+    }
+
+    private synchronized void add(Difference difference) {
+        counts[difference.finding().ordinal()]++;
+        unprinted.add(difference);
+        if (unprinted.size() == ROWS_PER_TABLE) printDifferences();
+    }
+
+    private synchronized void printDifferences() {
+        unprinted.sort(Difference.ORDER);
+        if (output.json()) {
+            unprinted.forEach(difference -> output.out().println(Json.MAPPER.writeValueAsString(difference)));
+        } else if (!unprinted.isEmpty()) {
+            output.table(List.of("finding", "payment", "part", "report", "ledger", "lines"), unprinted.stream()
+                    .map(one -> List.of(Difference.words(one.finding()), one.payment(),
+                            (Difference.words(one.part()) + " " + one.subject()).strip(),
+                            Objects.toString(one.report(), ""), Objects.toString(one.ledger(), ""),
+                            one.lines().stream().map(String::valueOf).collect(Collectors.joining(" "))))
+                    .toList());
+        }
+        unprinted.clear();
+    }
+
+    private void describe(Summary summary) {
+        output.out().printf(Locale.ROOT, "%,d rows: %,d missing in the ledger, %,d missing in the report, %,d differ%n",
+                summary.rows, summary.missingInLedger, summary.missingInReport, summary.differs);
+        if (!summary.skipped.isEmpty()) {
+            output.table(List.of("not compared", "rows"),
+                    summary.skipped.entrySet().stream().map(one -> List.of(one.getKey(), one.getValue())).toList());
+        }
+        if (summary.excused > 0) {
+            output.out().printf(Locale.ROOT,
+                    "%,d reached the ledger just after --from and are taken to be in the report before; "
+                            + "--lateness 0 lists them%n",
+                    summary.excused);
+        }
+        if (summary.missingInReport > 0 && from == null && to == null) {
+            output.err().println("If the report covers only a period, give --from and --to.");
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package org.payledger.tools.reconcile;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.LedgerException;
+import org.payledger.client.model.Page;
+import org.payledger.client.model.Payment;
+import org.payledger.client.model.Transaction;
+import org.payledger.tools.cli.Progress;
+import org.payledger.tools.reconcile.Clue.Row;
+
+/** One run: reads the report, then the feed for the period, and judges each payment that either mentions. */
+final class Reconciliation {
+    private static final int MAX_LOADED_CLUES = 400_000;
+    private static final int LOOK_UPS = 128;
+    private static final int FEED_READERS = 8;
+    /** Partitions are cut by time into about this many slices in all, so that a few shards still fill the readers. */
+    private static final int SLICES = 64;
+
+    private final LedgerClient ledger;
+    private final Instant from;
+    private final Instant end;
+    private final boolean wholeLedger;
+    private final Judge judge;
+    private final Consumer<Difference> found;
+    private final Progress progress;
+    private final Workers lookUps = new Workers(LOOK_UPS);
+    private final LongAdder excused = new LongAdder();
+    private long rows;
+
+    /** {@code found} is called from many threads. */
+    Reconciliation(LedgerClient ledger, @Nullable Instant from, @Nullable Instant to, Duration lateness,
+            Consumer<Difference> found, Progress progress) {
+        this.ledger = ledger;
+        this.found = found;
+        this.progress = progress;
+        Instant now = ledger.snapshot().asOf().plus(1, ChronoUnit.MICROS);
+        this.from = from == null || from.isBefore(Instant.EPOCH) ? Instant.EPOCH : from.isAfter(now) ? now : from;
+        end = to == null || to.isAfter(now) ? now : to;
+        wholeLedger = from == null && to == null;
+        judge = new Judge(Clue.micros(this.from), Clue.micros(end), lateness.toNanos() / 1_000);
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    long excused() {
+        return excused.sum();
+    }
+
+    void run(Report report) throws IOException {
+        try (var spill = new Spill(MAX_LOADED_CLUES)) {
+            readReport(report, spill);
+            readFeed(spill);
+            spill.forEachPayment(this::judge);
+            lookUps.awaitAll();
+        }
+    }
+
+    private void readReport(Report report, Spill spill) {
+        for (Report.Line line = report.next(); line != null; line = report.next()) {
+            Row row = line.row();
+            String key = line.key();
+            if (!row.payment().isEmpty()) {
+                spill.add(row);
+            } else if (key.isEmpty()) {
+                found.accept(Difference.unknown(row.of("(none named)")));
+            } else {
+                lookUps.run(() -> idOf(key).ifPresentOrElse(id -> spill.add(row.of(id)),
+                        () -> found.accept(Difference.unknown(row.of("key " + key)))));
+            }
+            rows++;
+            progress.add(1);
+        }
+        lookUps.awaitAll();
+    }
+
+    private Optional<String> idOf(String key) {
+        try {
+            return ledger.paymentByKey(key).map(Payment::id);
+        } catch (LedgerException e) {
+            return absent(e, Optional.empty());
+        }
+    }
+
+    /** A refused key, or a name that is malformed or unknown, has no payment. Anything else stops the run. */
+    private static <T> T absent(LedgerException refusal, T nothing) {
+        if (List.of(400, 402, 404, 422).contains(refusal.problem().status())) return nothing;
+        throw refusal;
+    }
+
+    private void readFeed(Spill spill) {
+        var readers = new Workers(FEED_READERS);
+        int partitions = ledger.partitions();
+        int slices = Math.ceilDiv(SLICES, partitions);
+        for (int next = 0; next < partitions; next++) {
+            int partition = next;
+            List<Transaction> first = page(partition, from).data();
+            if (first.isEmpty() || !first.getFirst().time().isBefore(end)) continue;
+            Instant start = first.getFirst().time();
+            Duration slice = Duration.between(start, end).dividedBy(slices).truncatedTo(ChronoUnit.MICROS)
+                    .plusMillis(1);
+            for (Instant at = start; at.isBefore(end); at = at.plus(slice)) {
+                Instant since = at;
+                Instant until = at.plus(slice).isBefore(end) ? at.plus(slice) : end;
+                readers.run(() -> readSlice(partition, since, until, spill));
+            }
+        }
+        readers.awaitAll();
+    }
+
+    private Page<Transaction> page(int partition, Instant since) {
+        return since.equals(Instant.EPOCH)
+                ? ledger.feed(partition, null)
+                : ledger.feedAfter(partition, since.minus(1, ChronoUnit.MICROS));
+    }
+
+    private void readSlice(int partition, Instant since, Instant until, Spill spill) {
+        for (Page<Transaction> page = page(partition, since); !page.data().isEmpty(); page = ledger.feed(partition,
+                page.nextCursor())) {
+            for (Transaction transaction : page.data()) {
+                if (!transaction.time().isBefore(until)) return;
+                Clue.of(transaction).ifPresent(spill::add);
+                progress.add(1);
+            }
+        }
+    }
+
+    /** The feed of a period lacks what came before and after it, so doubtful payments are judged on their timeline. */
+    private void judge(List<Clue> clues) {
+        Judge.Verdict verdict = judge.judge(clues);
+        if (wholeLedger || (verdict.differences().isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance))) {
+            record(verdict);
+            return;
+        }
+        lookUps.run(() -> {
+            List<Clue> whole = clues.stream().filter(Row.class::isInstance)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            timeline(clues.getFirst().payment()).forEach(transaction -> Clue.of(transaction).ifPresent(whole::add));
+            record(judge.judge(whole));
+        });
+    }
+
+    private List<Transaction> timeline(String payment) {
+        try {
+            return ledger.timeline(payment);
+        } catch (LedgerException e) {
+            return absent(e, List.of());
+        }
+    }
+
+    private void record(Judge.Verdict verdict) {
+        verdict.differences().forEach(found);
+        excused.add(verdict.excused());
+    }
+}

@@ -1,0 +1,60 @@
+package org.payledger.tools.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest {
+    private static final String STRIPE_HEADER = "balance_transaction_id,created_utc,currency,gross,fee,net,"
+            + "reporting_category,source_id,customer_facing_amount,customer_facing_currency,"
+            + "payment_metadata[payledger_payment],payment_metadata[payledger_key],refund_metadata[payledger_refund]\n";
+
+    @TempDir
+    Path dir;
+
+    private List<String> read(String text) throws IOException {
+        var lines = new ArrayList<String>();
+        try (var report = new Report(Files.writeString(dir.resolve("report.csv"), text))) {
+            for (Report.Line line = report.next(); line != null; line = report.next()) {
+                Clue.Row row = line.row();
+                lines.add(row.payment() + line.key() + " " + row.part() + row.subject() + " " + row.amount() + " "
+                        + row.currency());
+            }
+            lines.add(report.skipped().toString());
+        }
+        return lines;
+    }
+
+    @Test
+    void readsStripesItemisedReportInMinorUnits() throws IOException {
+        assertThat(read(STRIPE_HEADER + """
+                txn_1,2027-01-01 10:00:00,usd,19.99,0.88,19.11,charge,ch_1,19.99,usd,pay_1,,
+                txn_2,1/1/27 10:00,usd,-6.5,0,-6.5,refund,re_1,1000,jpy,,order 7,
+                txn_3,46388.4,kwd,-1.234,0,-1.234,refund,re_2,,,pay_2,,ours
+                txn_4,,isk,-500.00,15.00,-515.00,dispute,du_1,,,pay_3,,
+                txn_5,,usd,-2.00,0.00,-2.00,fee,,,,,,
+                Total,,,-490.74,,,,,,,,,
+                """)).containsExactly("pay_1 CHARGE 1999 USD", "order 7 REFUNDre_1 -1000 JPY",
+                "pay_2 REFUNDours -1234 KWD", "pay_3 DISPUTEdu_1 -500 ISK", "{fee=1, no category=1}");
+    }
+
+    @Test
+    void namesDamage() {
+        refuses("t,,usd,20,1,18,charge,ch_1,,,pay_1,,", "line 2: net is not gross minus fee");
+        refuses("t,,usd,20,,,charge,ch_1,,,,1.23457E+15,", "import that column as text");
+        refuses("t,,usd,-20,,,refund,,,,pay_1,,", "needs its id in the column source_id");
+        refuses("t,,dollars,20,,,charge,,,,pay_1,,", "line 2: \"DOLLARS\" is not an ISO 4217");
+        refuses("t,,usd,20,,,,,,,pay_1,,", "has no category");
+    }
+
+    private void refuses(String row, String message) {
+        assertThatThrownBy(() -> read(STRIPE_HEADER + row)).hasMessageContaining(message);
+    }
+}

@@ -1,0 +1,27 @@
+package org.payledger.tools.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SpillTest {
+    @Test
+    void groupsByPaymentEvenWhenFilesMustBeSplitAgain() throws IOException {
+        var groups = new ArrayList<List<Clue>>();
+        try (var spill = new Spill(80)) {
+            for (int i = 0; i < 6_000; i++) {
+                spill.add(new Clue.Made("pay_" + i % 2_000, i, "USD", i));
+            }
+            for (int i = 0; i < 100; i++) {
+                spill.add(new Clue.Made("pay_7", i, "USD", i));
+            }
+            spill.forEachPayment(groups::add);
+        }
+        assertThat(groups).hasSize(2_000).allSatisfy(group -> assertThat(group)
+                .hasSize(group.getFirst().payment().equals("pay_7") ? 103 : 3)
+                .allMatch(clue -> clue.payment().equals(group.getFirst().payment())));
+    }
+}
