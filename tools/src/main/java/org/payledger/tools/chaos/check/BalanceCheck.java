@@ -1,0 +1,68 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
+import static org.payledger.tools.chaos.check.Promise.NO_OVERDRAFT;
+import static org.payledger.tools.chaos.check.Promise.SNAPSHOTS;
+
+import java.time.Instant;
+import java.util.List;
+import org.payledger.tools.chaos.check.Books.Possible;
+import org.payledger.tools.chaos.check.Books.Step;
+import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.ReadAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Views.Account;
+
+/** Balances: in the books at every ledger time, and as clients read them. */
+record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
+    void neverOverdrawn() {
+        for (String account : books.accounts()) {
+            if (Books.mayBeNegative(account)) continue;
+            long creditLimit = outcomes.creditLimit(account);
+            for (List<Step> steps : books.steps(account)) {
+                long heldBefore = 0;
+                for (Step step : steps) {
+                    if (step.amount() < 0 || step.held() > heldBefore) debit(account, creditLimit, step);
+                    heldBefore = step.held();
+                }
+            }
+        }
+    }
+
+    private void debit(String account, long creditLimit, Step step) {
+        Instant time = step.commit().transaction().time();
+        long left = creditLimit + books.asOf(account, time, totals -> totals.balance() - totals.held());
+        findings.expect(NO_OVERDRAFT, left >= 0, () -> account + " is short by " + -left + " after " + step);
+        if (step.commit().cause() instanceof Pay || step.commit().cause() instanceof Transfer) {
+            findings.expect(NO_OVERDRAFT, step.owed() == 0, () -> account + " spent while in debt: " + step);
+        }
+    }
+
+    void read(Exchange exchange, ReadAccount read) {
+        String account = read.account();
+        if (!exchange.reply().succeeded()) {
+            Outcome opened = outcomes.ofAccount(account);
+            boolean existed = opened == null ? account.contains(":") : opened.window().before(exchange.window());
+            findings.expect(FRESH_READS, !existed, () -> "an account was not found: " + exchange);
+            return;
+        }
+        Account shown = exchange.reply().as(Account.class);
+        long creditLimit = outcomes.creditLimit(account);
+        findings.expect(NO_OVERDRAFT, Books.mayBeNegative(account) || shown.balance() >= -creditLimit,
+                exchange::toString);
+        if (read.asOf() != null) {
+            long expected = books.asOf(account, read.asOf(), Step::balance);
+            findings.expect(SNAPSHOTS, shown.balance() == expected, () -> "expected " + expected + ": " + exchange);
+            return;
+        }
+        Possible balance = books.during(account, exchange.window(), Step::balance);
+        findings.expect(FRESH_READS, balance.contains(shown.balance()),
+                () -> "balance not " + balance + ": " + exchange);
+        if (Books.mayBeNegative(account)) return;
+        Possible free = books.during(account, exchange.window(), Step::free);
+        findings.expect(FRESH_READS, free.contains(shown.available() - creditLimit),
+                () -> "available less the credit limit not " + free + ": " + exchange);
+    }
+}

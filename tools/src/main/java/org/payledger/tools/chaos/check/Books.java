@@ -1,0 +1,138 @@
+package org.payledger.tools.chaos.check;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Window;
+
+/** Each account's running totals on each partition: what it held at a ledger time, and could have held in a window. */
+final class Books {
+    private static final String OWED = "owed:";
+    /** Up to this many combinations, a read must match one exactly; beyond, it must lie within their bounds. */
+    private static final int EXACT_COMBINATIONS = 512;
+
+    /** An account's totals on one partition after a commit that changed its balance by {@code amount}. */
+    record Step(Commit commit, long amount, long balance, long held, long owed) {
+        /** What the account can spend, apart from its credit limit. */
+        long free() {
+            return balance - held - owed;
+        }
+    }
+
+    /** The values that a total can have had. */
+    record Possible(long least, long most, @Nullable Set<Long> exactly) {
+        boolean contains(long value) {
+            return exactly == null ? least <= value && value <= most : exactly.contains(value);
+        }
+    }
+
+    private final Map<String, Map<Integer, List<Step>>> accounts = new HashMap<>();
+
+    Books(Journal journal, Outcomes outcomes) {
+        Set<String> endedHolds = new HashSet<>();
+        for (int number = 0; number < journal.partitions().size(); number++) {
+            int partition = number;
+            for (Commit commit : journal.partitions().get(partition)) {
+                Amounts posted = Amounts.byAccount(commit.transaction().entries());
+                var held = new Amounts();
+                String ended = endedHold(commit);
+                if (commit.cause() instanceof PlaceHold hold) held.add(hold.customer(), hold.amount());
+                if (ended != null && outcomes.madeBy(ended) instanceof PlaceHold hold && endedHolds.add(ended)) {
+                    held.add(hold.customer(), -hold.amount());
+                }
+                Set<String> touched = new HashSet<>(posted.byName().keySet());
+                touched.addAll(held.byName().keySet());
+                touched.forEach(account -> append(partition, commit, account, posted, held));
+            }
+        }
+    }
+
+    /** The account itself, or the account whose debt it records. */
+    static String owner(String account) {
+        return account.startsWith(OWED) ? account.substring(OWED.length()) : account;
+    }
+
+    static boolean mayBeNegative(String account) {
+        return account.startsWith("funding:") || account.startsWith(OWED);
+    }
+
+    static @Nullable String endedHold(Commit commit) {
+        if (commit.cause() instanceof Capture capture) return capture.hold();
+        return commit.transaction().type().equals("hold_end") ? commit.transaction().hold() : null;
+    }
+
+    Set<String> accounts() {
+        return accounts.keySet();
+    }
+
+    /** The account's steps, one list for each partition that it has used. */
+    Collection<List<Step>> steps(String account) {
+        return accounts.getOrDefault(account, Map.of()).values();
+    }
+
+    long asOf(String account, Instant time, ToLongFunction<Step> total) {
+        long sum = 0;
+        for (List<Step> steps : steps(account))
+            sum += after(steps, count(steps, step -> !step.commit().transaction().time().isAfter(time)), total);
+        return sum;
+    }
+
+    /** Each partition may be seen at any instant of the window, so at any prefix between two bounds. */
+    Possible during(String account, Window window, ToLongFunction<Step> total) {
+        var possible = new Possible(0, 0, Set.of(0L));
+        for (List<Step> steps : steps(account)) {
+            int certain = count(steps, step -> step.commit().window().before(window));
+            int atMost = Math.max(certain, count(steps, step -> !window.before(step.commit().window())));
+            Set<Long> before = possible.exactly();
+            Set<Long> exactly = before != null && before.size() * (atMost - certain + 1L) <= EXACT_COMBINATIONS
+                    ? new HashSet<>()
+                    : null;
+            var range = new LongSummaryStatistics();
+            for (int prefix = certain; prefix <= atMost; prefix++) {
+                long value = after(steps, prefix, total);
+                range.accept(value);
+                if (before != null && exactly != null) before.forEach(sum -> exactly.add(sum + value));
+            }
+            possible = new Possible(possible.least() + range.getMin(), possible.most() + range.getMax(), exactly);
+        }
+        return possible;
+    }
+
+    /** How many leading items pass a test that, once failed, fails for all later ones. */
+    static <T> int count(List<T> items, Predicate<T> test) {
+        int low = 0;
+        int high = items.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (test.test(items.get(middle))) low = middle + 1;
+            else
+                high = middle;
+        }
+        return low;
+    }
+
+    private static long after(List<Step> steps, int prefix, ToLongFunction<Step> total) {
+        return prefix == 0 ? 0 : total.applyAsLong(steps.get(prefix - 1));
+    }
+
+    private void append(int partition, Commit commit, String account, Amounts posted, Amounts held) {
+        List<Step> steps = accounts.computeIfAbsent(account, _ -> new HashMap<>(2)).computeIfAbsent(partition,
+                _ -> new ArrayList<>(2));
+        Step last = steps.isEmpty() ? new Step(commit, 0, 0, 0, 0) : steps.getLast();
+        long amount = posted.of(account);
+        steps.add(new Step(commit, amount, last.balance() + amount, last.held() + held.of(account),
+                last.owed() - posted.of(OWED + account)));
+    }
+}

@@ -1,0 +1,79 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
+import static org.payledger.tools.chaos.check.Promise.HOLDS;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.Reverse;
+import org.payledger.tools.chaos.history.Operation.VoidHold;
+import org.payledger.tools.chaos.history.Views.Hold;
+import org.payledger.tools.chaos.history.Window;
+
+/** Things that happen at most once to something else: the end of a hold, the reversal of a transaction. */
+final class EndingCheck {
+    private final Map<String, Commit> endings = new HashMap<>();
+    private final Findings findings;
+
+    EndingCheck(Journal journal, Outcomes outcomes, Findings findings) {
+        this.findings = findings;
+        for (Commit commit : journal.commits()) {
+            String hold = Books.endedHold(commit);
+            if (hold != null) holdEnded(commit, outcomes.byTransaction().get(hold));
+            String ended = commit.cause() instanceof Reverse reverse ? reverse.transaction() : hold;
+            if (ended == null) continue;
+            Commit other = endings.putIfAbsent(ended, commit);
+            findings.expect(HOLDS, other == null, () -> ended + " ended twice: " + other + " and " + commit);
+        }
+        for (Outcome outcome : outcomes.keyed()) {
+            if (!outcome.reply().succeeded() || !(outcome.operation() instanceof VoidHold request)) continue;
+            Commit ending = endings.get(request.hold());
+            findings.expect(HOLDS, ending != null && request.equals(ending.cause()),
+                    () -> outcome + ", but it ended with " + ending);
+        }
+    }
+
+    private void holdEnded(Commit commit, @Nullable Outcome placed) {
+        if (placed == null || !(placed.operation() instanceof PlaceHold hold)) {
+            findings.fail(HOLDS, "no client placed the hold in " + commit);
+            return;
+        }
+        Instant expires = placed.reply().as(Hold.class).expires();
+        boolean right = switch (commit.cause()) {
+            case Capture capture -> capture.amount() <= hold.amount() && !commit.transaction().time().isAfter(expires);
+            case null -> !commit.transaction().time().isBefore(expires);
+            default -> true;
+        };
+        findings.expect(HOLDS, right, () -> commit + " may not end " + placed);
+    }
+
+    /** Whether the hold or transaction can have ended, other than by this request, before the window closed. */
+    boolean mayHaveEnded(String id, Window window) {
+        Commit ending = endings.get(id);
+        return ending != null && !window.before(ending.window());
+    }
+
+    void read(Exchange exchange, String hold) {
+        Commit ending = endings.get(hold);
+        String status = exchange.reply().succeeded() ? exchange.reply().as(Hold.class).status() : "not found";
+        boolean right = status.equals("open")
+                ? ending == null || !ending.window().before(exchange.window())
+                : ending != null && mayHaveEnded(hold, exchange.window()) && status.equals(statusAfter(ending));
+        findings.expect(FRESH_READS, right, () -> exchange + " of a hold that ended with " + ending);
+    }
+
+    private static String statusAfter(Commit ending) {
+        return switch (ending.cause()) {
+            case null -> "expired";
+            case Capture _ -> "captured";
+            default -> "voided";
+        };
+    }
+}

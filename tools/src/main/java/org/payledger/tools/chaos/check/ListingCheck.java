@@ -1,0 +1,127 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.Promise.LISTS;
+import static org.payledger.tools.chaos.check.Promise.SNAPSHOTS;
+import static org.payledger.tools.chaos.check.Promise.ZERO_SUM;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.payledger.tools.chaos.check.Books.Step;
+import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Views.Balance;
+import org.payledger.tools.chaos.history.Views.Snapshot;
+import org.payledger.tools.chaos.history.Views.StatementRow;
+import org.payledger.tools.chaos.history.Views.Transaction;
+import org.payledger.tools.chaos.history.Window;
+
+/** Snapshots and paged lists, against the journal. */
+record ListingCheck(Journal journal, Books books, Payments payments, Findings findings) {
+    void snapshot(Exchange exchange) {
+        Snapshot snapshot = exchange.reply().as(Snapshot.class);
+        findings.expect(ZERO_SUM, snapshot.totals().values().stream().allMatch(total -> total == 0),
+                exchange::toString);
+        for (List<Commit> commits : journal.partitions()) {
+            int held = Books.count(commits, commit -> !commit.transaction().time().isAfter(snapshot.asOf()));
+            findings.expect(SNAPSHOTS, held == commits.size() || !commits.get(held).window().before(exchange.window()),
+                    () -> exchange + " misses " + commits.get(held));
+            findings.expect(SNAPSHOTS, held == 0 || !exchange.window().before(commits.get(held - 1).window()),
+                    () -> exchange + " was changed by " + commits.get(held - 1));
+        }
+    }
+
+    void check(Listing listing) {
+        switch (listing) {
+            case Listing.Balances balances -> balances(balances);
+            case Listing.Statement statement -> statement(statement);
+            case Listing.Payments list -> paymentList(list);
+            case Listing.FollowedFeed feed -> followed(feed);
+        }
+    }
+
+    private void balances(Listing.Balances listing) {
+        Instant asOf = listing.asOf();
+        Set<String> listed = new HashSet<>();
+        var totals = new Amounts();
+        for (Balance row : listing.rows()) {
+            long expected = books.asOf(row.id(), asOf, Step::balance);
+            findings.expect(SNAPSHOTS, listed.add(row.id()) && row.balance() == expected,
+                    () -> "as of " + asOf + ", expected " + expected + " once: " + row);
+            totals.add(row.currency(), row.balance());
+        }
+        findings.expect(ZERO_SUM, totals.allZero(), () -> "the balances as of " + asOf + " sum to " + totals);
+        for (String account : books.accounts()) {
+            if (listed.contains(account)) continue;
+            findings.expect(SNAPSHOTS, books.asOf(account, asOf, Step::balance) == 0,
+                    () -> account + " is not listed as of " + asOf);
+        }
+    }
+
+    private void statement(Listing.Statement statement) {
+        Instant from = statement.from() == null ? Instant.MIN : statement.from();
+        String name = "the statement of " + statement.account() + " after " + from + " as of " + statement.asOf()
+                + " read in " + statement.window();
+        var missing = new Amounts();
+        for (List<Step> steps : books.steps(statement.account())) {
+            for (Step step : steps) {
+                Transaction transaction = step.commit().transaction();
+                if (transaction.time().isAfter(statement.asOf())) {
+                    if (step.amount() == 0) continue;
+                    findings.expect(LISTS, !step.commit().window().before(statement.window()),
+                            () -> name + " misses " + step);
+                    break;
+                }
+                if (transaction.time().isAfter(from))
+                    missing.add(transaction.id() + " at " + transaction.time(), step.amount());
+            }
+        }
+        List<StatementRow> rows = statement.rows();
+        rows.forEach(row -> missing.add(row.transaction() + " at " + row.time(), -row.amount()));
+        findings.expect(LISTS, missing.allZero(),
+                () -> name + " lacks " + missing.byName().entrySet().stream().limit(5).toList());
+        findings.expect(LISTS, rows.equals(rows.stream().sorted(Comparator.comparing(StatementRow::time)).toList()),
+                () -> name + " is out of order");
+        long opening = books.asOf(statement.account(), from, Step::balance);
+        long closing = books.asOf(statement.account(), statement.asOf(), Step::balance);
+        findings.expect(LISTS, statement.openingBalance() == opening && statement.closingBalance() == closing,
+                () -> name + " runs from " + statement.openingBalance() + " to " + statement.closingBalance() + ", not "
+                        + opening + " to " + closing);
+    }
+
+    private void paymentList(Listing.Payments list) {
+        Window window = list.window();
+        String name = "the payments of " + list.account() + " read in " + window;
+        Set<String> unexplained = new HashSet<>(list.ids());
+        findings.expect(LISTS, unexplained.size() == list.ids().size(), () -> name + " repeat");
+        for (List<Step> steps : books.steps(list.account())) {
+            for (Step step : steps) {
+                Commit commit = step.commit();
+                if (payments.withId(commit.transaction().id()) == null || window.before(commit.window())) continue;
+                findings.expect(LISTS, unexplained.remove(commit.transaction().id()) || !commit.window().before(window),
+                        () -> name + " miss " + commit);
+            }
+        }
+        // A payment that is all fee posts nothing to its merchant.
+        unexplained.removeIf(id -> {
+            Payments.Known payment = payments.withId(id);
+            return payment != null && payment.terms().merchant().equals(list.account())
+                    && payment.terms().fee() == payment.terms().amount();
+        });
+        findings.expect(LISTS, unexplained.isEmpty(), () -> name + " also hold " + unexplained);
+    }
+
+    private void followed(Listing.FollowedFeed feed) {
+        List<Commit> commits = journal.partitions().get(feed.partition());
+        for (int i = 0; i < feed.rows().size(); i++) {
+            int row = i;
+            boolean same = row < commits.size() && feed.rows().get(row) == commits.get(row).transaction().hashCode();
+            if (!findings.expect(LISTS, same,
+                    () -> "a follower of feed partition " + feed.partition() + " saw another row " + row))
+                return;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.Promise.ANSWERS;
+import static org.payledger.tools.chaos.check.Promise.DURABLE;
+import static org.payledger.tools.chaos.check.Promise.FACTS;
+import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
+import static org.payledger.tools.chaos.check.Promise.NO_OVERDRAFT;
+import static org.payledger.tools.chaos.check.Promise.ONE_RESULT;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.check.PaymentState.Terms;
+import org.payledger.tools.chaos.check.Payments.Known;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views.Payment;
+import org.payledger.tools.chaos.history.Window;
+
+/** Payments: their facts, their money, and what look-ups showed. */
+final class PaymentCheck {
+    private final Payments payments;
+    private final Outcomes outcomes;
+    private final Findings findings;
+    private final Map<String, List<Exchange>> lookUps = new HashMap<>();
+
+    PaymentCheck(Payments payments, Outcomes outcomes, Findings findings) {
+        this.payments = payments;
+        this.outcomes = outcomes;
+        this.findings = findings;
+    }
+
+    /** Each fact in the journal posts exactly the change that it makes, and together they are all that was sent. */
+    void money(Journal journal) {
+        Map<String, List<Commit>> byPayment = new HashMap<>();
+        for (Commit commit : journal.commits()) {
+            String id = commit.cause() instanceof Refund refund ? refund.payment() : commit.transaction().payment();
+            if (id != null && factOf(commit) != null)
+                byPayment.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(commit);
+        }
+        for (Known payment : payments.all()) {
+            var state = new PaymentState();
+            byPayment.getOrDefault(payment.id(), List.of()).forEach(commit -> apply(payment.terms(), state, commit));
+            PaymentState acknowledged = payment.stateFrom(window -> window.end() < Long.MAX_VALUE);
+            findings.expect(DURABLE, state.covers(acknowledged),
+                    () -> payment + " should be " + acknowledged + ", but its transactions make it " + state);
+        }
+    }
+
+    private void apply(Terms terms, PaymentState state, Commit commit) {
+        if (commit.cause() instanceof Refund refund) {
+            findings.expect(NO_OVERDRAFT, refund.amount() <= terms.amount() - state.returned(terms),
+                    () -> "refunded beyond the payment " + terms + ", which was " + state + ": " + commit);
+        }
+        Amounts change = state.money(terms).negated();
+        Fact fact = factOf(commit);
+        if (fact != null) state.join(fact);
+        state.money(terms).byName().forEach(change::add);
+        findings.expect(FACTS, change.equals(Amounts.byAccount(commit.transaction().entries())),
+                () -> "expected " + change + " for " + terms + ": " + commit);
+    }
+
+    private static @Nullable Fact factOf(Commit commit) {
+        return commit.cause() instanceof Refund refund ? Payments.factOf(refund) : commit.transaction().fact();
+    }
+
+    void notification(Exchange exchange, Notify notify) {
+        Known payment = payments.namedBy(notify);
+        boolean right = switch (exchange.reply().status()) {
+            case 200 -> payment != null && !exchange.window().before(payment.made());
+            case 202 -> notify.paymentKey() != null && (payment == null || !payment.made().before(exchange.window()));
+            default -> notify.paymentKey() == null && payment == null;
+        };
+        findings.expect(ANSWERS, right, () -> exchange + " for " + payment);
+    }
+
+    /** A refused key shows its refusal, once that has been acknowledged. */
+    void lookUpByKey(Exchange exchange, String key) {
+        Outcome outcome = outcomes.ofKey(key);
+        if (outcome == null || outcome.reply().succeeded() || !(outcome.operation() instanceof Pay)) {
+            lookUp(exchange, payments.withKey(key));
+            return;
+        }
+        Reply reply = exchange.reply();
+        boolean tooEarly = reply.code().equals("payment_not_found") && !outcome.window().before(exchange.window());
+        findings.expect(ONE_RESULT, tooEarly || reply.code().equals(outcome.reply().code()),
+                () -> exchange + " after " + outcome);
+    }
+
+    void lookUp(Exchange exchange, @Nullable Known payment) {
+        Window window = exchange.window();
+        if (!exchange.reply().succeeded() || payment == null) {
+            boolean absent = payment == null || !payment.made().before(window);
+            findings.expect(FRESH_READS, absent && !exchange.reply().succeeded(), () -> exchange + " for " + payment);
+            return;
+        }
+        Payment shown = exchange.reply().as(Payment.class);
+        PaymentState state = PaymentState.of(shown);
+        Terms terms = payment.terms();
+        findings.expect(FRESH_READS, state.covers(payment.stateFrom(fact -> fact.before(window)))
+                && payment.stateFrom(fact -> !window.before(fact)).covers(state), () -> exchange + " for " + payment);
+        findings.expect(FACTS, shown.id().equals(payment.id()) && Terms.of(shown).equals(terms)
+                && Amounts.byAccount(shown.entries()).equals(state.money(terms))
+                && shown.amountRefunded() == state.refunded(terms) && shown.amountDisputed() == state.disputed(terms),
+                () -> "expected " + state.money(terms) + " for " + terms + ": " + exchange);
+        lookUps.computeIfAbsent(payment.id(), _ -> new ArrayList<>(1)).add(exchange);
+    }
+
+    /** Call after every look-up has been passed in. */
+    void neverWentBack() {
+        for (List<Exchange> reads : lookUps.values()) {
+            if (reads.size() == 1) continue;
+            List<PaymentState> states = reads.stream().map(read -> PaymentState.of(read.reply().as(Payment.class)))
+                    .toList();
+            for (int i = 0; i < reads.size(); i++) {
+                for (int j = 0; j < reads.size(); j++) {
+                    Exchange earlier = reads.get(i);
+                    Exchange later = reads.get(j);
+                    if (!earlier.window().before(later.window())) continue;
+                    findings.expect(FACTS, states.get(j).covers(states.get(i)),
+                            () -> "went back from " + earlier + " to " + later);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package org.payledger.tools.chaos.check;
+
+/** What is checked. */
+public enum Promise {
+    ANSWERS("Every answer is one that the API allows"),
+    ONE_RESULT("A key has one result, and rejects any other body"),
+    DURABLE("Every acknowledged write is in the ledger, with the right entries"),
+    ONCE("Nothing else is in the ledger, and nothing is there twice"),
+    ZERO_SUM("Every transaction and snapshot sums to zero"),
+    ORDER("Each shard's order agrees with the order clients saw"),
+    NO_OVERDRAFT("No account is overdrawn at any ledger time, and debt is repaid first"),
+    FRESH_READS("A read holds all that was acknowledged before it, and nothing unsent"),
+    TRUE_REFUSALS("Every refusal was true while its request was open"),
+    FACTS("A payment only moves forward, and its money follows its facts"),
+    HOLDS("A hold ends once, and a transaction is reversed once"),
+    SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
+    LISTS("Statements, payment lists and the feed neither skip nor repeat"),
+    RECOVERY("No node stops without a cause, and all serve again after the faults");
+
+    private final String text;
+
+    Promise(String text) {
+        this.text = text;
+    }
+
+    public String text() {
+        return text;
+    }
+}

@@ -1,0 +1,158 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.Promise.ANSWERS;
+import static org.payledger.tools.chaos.check.Promise.TRUE_REFUSALS;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.check.Books.Step;
+import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.check.PaymentState.Terms;
+import org.payledger.tools.chaos.check.Payments.Known;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.MultiLeg;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Operation.Reverse;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Operation.VoidHold;
+import org.payledger.tools.chaos.history.Views.Entry;
+import org.payledger.tools.chaos.history.Window;
+
+/** A refusal stands for ever, so its reason must have held at some instant between the request and its answer. */
+record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Findings findings) {
+    void run() {
+        for (Outcome outcome : outcomes.keyed()) {
+            Operation operation = outcome.operation();
+            if (outcome.reply().succeeded()) {
+                findings.expect(ANSWERS, !wrongCurrency(operation) && !wrongKind(operation)
+                        && legs(operation).stream().allMatch(leg -> builtIn(leg) || definition(leg.account()) != null),
+                        () -> "should have been refused: " + outcome);
+            } else {
+                findings.expect(TRUE_REFUSALS, couldBe(outcome.reply().code(), operation, outcome.window()),
+                        outcome::toString);
+            }
+        }
+    }
+
+    private boolean couldBe(String code, Operation operation, Window window) {
+        return switch (code) {
+            case "insufficient_funds" -> couldLackFunds(operation, window);
+            case "account_not_found" -> legs(operation).stream().anyMatch(leg -> couldBeAbsent(leg, window));
+            case "currency_mismatch" -> wrongCurrency(operation);
+            case "wrong_account_kind" -> wrongKind(operation);
+            case "already_reversed" -> operation instanceof Reverse r && endings.mayHaveEnded(r.transaction(), window);
+            case "not_reversible" -> operation instanceof Reverse && legs(operation).isEmpty();
+            case "hold_ended" -> (operation instanceof Capture capture && endings.mayHaveEnded(capture.hold(), window))
+                    || (operation instanceof VoidHold end && endings.mayHaveEnded(end.hold(), window));
+            case "capture_exceeds_hold" -> operation instanceof Capture capture
+                    && outcomes.madeBy(capture.hold()) instanceof PlaceHold hold && capture.amount() > hold.amount();
+            case "refund_exists", "refund_exceeds_payment" ->
+                operation instanceof Refund refund && couldRefuse(code, refund, window);
+            default -> false;
+        };
+    }
+
+    private boolean couldLackFunds(Operation operation, Window window) {
+        if (operation instanceof Refund refund) {
+            Known payment = payments.withId(refund.payment());
+            if (payment == null) return false;
+            // The fee's share is rounded against the payment's earlier refunds, so it is known to within one unit.
+            Terms terms = payment.terms();
+            long feeShare = terms.fee() * refund.amount() / terms.amount();
+            return couldLack(terms.merchant(), refund.amount() - feeShare, window)
+                    || (terms.fee() > 0 && couldLack("fees:" + terms.currency(), feeShare + 1, window));
+        }
+        return Amounts.byAccount(legs(operation)).byName().entrySet().stream()
+                .anyMatch(leg -> leg.getValue() < 0 && couldLack(leg.getKey(), -leg.getValue(), window));
+    }
+
+    private boolean couldLack(String account, long amount, Window window) {
+        return !Books.mayBeNegative(account)
+                && books.during(account, window, Step::free).least() + outcomes.creditLimit(account) < amount;
+    }
+
+    private boolean couldRefuse(String code, Refund refund, Window window) {
+        Known payment = payments.withId(refund.payment());
+        if (payment == null) return false;
+        if (code.equals("refund_exists")) {
+            return payment.facts().entrySet().stream()
+                    .anyMatch(
+                            fact -> refund.refund().equals(fact.getKey().refund()) && !window.before(fact.getValue()));
+        }
+        // The least was refundable if every fact that takes money had arrived, and none that gives it back but the certain.
+        PaymentState worst = payment.stateFrom(fact -> fact.before(window));
+        payment.facts().forEach((fact, sent) -> {
+            if (!window.before(sent) && List.of("payment.failed", "refund.succeeded", "dispute.opened", "dispute.lost")
+                    .contains(fact.type()))
+                worst.join(fact);
+        });
+        boolean couldBeFailed = payment.facts().entrySet().stream()
+                .anyMatch(fact -> fact.getKey().type().equals("payment.failed") && !window.before(fact.getValue()))
+                && payment.facts().entrySet().stream().noneMatch(
+                        fact -> !fact.getKey().type().equals("payment.failed") && fact.getValue().before(window));
+        return couldBeFailed || worst.refundable(payment.terms()) < refund.amount();
+    }
+
+    private boolean couldBeAbsent(Entry leg, Window window) {
+        Outcome opened = outcomes.ofAccount(leg.account());
+        return !builtIn(leg) && (opened == null || !opened.window().before(window));
+    }
+
+    private boolean wrongCurrency(Operation operation) {
+        return legs(operation).stream().anyMatch(leg -> {
+            OpenAccount open = definition(leg.account());
+            return builtIn(leg)
+                    ? !leg.account().endsWith(leg.currency())
+                    : open != null && !open.currency().equals(leg.currency());
+        });
+    }
+
+    private boolean wrongKind(Operation operation) {
+        return switch (operation) {
+            case Pay pay -> isNot("customer", pay.customer()) || isNot("merchant", pay.merchant());
+            case PlaceHold hold -> isNot("customer", hold.customer()) || isNot("merchant", hold.merchant());
+            default -> false;
+        };
+    }
+
+    private boolean isNot(String kind, String account) {
+        OpenAccount open = definition(account);
+        return open != null && !Objects.equals(open.kind(), kind);
+    }
+
+    private static boolean builtIn(Entry leg) {
+        return leg.account().contains(":");
+    }
+
+    private @Nullable OpenAccount definition(String account) {
+        Outcome opened = outcomes.ofAccount(account);
+        return opened != null && opened.operation() instanceof OpenAccount open ? open : null;
+    }
+
+    /** The accounts that a request names, each with what it would take from it or give to it. */
+    private List<Entry> legs(@Nullable Operation operation) {
+        return switch (operation) {
+            case Pay pay -> between(pay.customer(), pay.merchant(), pay.amount(), pay.currency());
+            case PlaceHold hold -> between(hold.customer(), hold.merchant(), hold.amount(), hold.currency());
+            case Transfer transfer -> between(transfer.from(), transfer.to(), transfer.amount(), transfer.currency());
+            case MultiLeg multi -> multi.legs();
+            case Reverse reverse -> {
+                Operation original = outcomes.madeBy(reverse.transaction());
+                yield original instanceof Transfer || original instanceof MultiLeg
+                        ? legs(original).stream().map(leg -> new Entry(leg.account(), -leg.amount(), leg.currency()))
+                                .toList()
+                        : List.of();
+            }
+            case null, default -> List.of();
+        };
+    }
+
+    private static List<Entry> between(String from, String to, long amount, String currency) {
+        return List.of(new Entry(from, -amount, currency), new Entry(to, amount, currency));
+    }
+}

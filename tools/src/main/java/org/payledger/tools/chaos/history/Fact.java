@@ -1,0 +1,17 @@
+package org.payledger.tools.chaos.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a notification says, such as {@code refund.failed} of refund {@code re1} for 500. */
+public record Fact(String type, @Nullable String refund, @Nullable String dispute, long amount) {
+    public static final Fact SUCCEEDED = new Fact("payment.succeeded", null, null, 0);
+    public static final Fact FAILED = new Fact("payment.failed", null, null, 0);
+
+    public static Fact ofRefund(String outcome, String id, long amount) {
+        return new Fact("refund." + outcome, id, null, amount);
+    }
+
+    public static Fact ofDispute(String outcome, String id, long amount) {
+        return new Fact("dispute." + outcome, null, id, amount);
+    }
+}

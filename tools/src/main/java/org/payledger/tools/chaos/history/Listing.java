@@ -1,0 +1,21 @@
+package org.payledger.tools.chaos.history;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.history.Views.Balance;
+import org.payledger.tools.chaos.history.Views.StatementRow;
+
+/** A list that was read to its end, page by page, through any nodes. */
+public sealed interface Listing {
+    record Balances(Instant asOf, List<Balance> rows) implements Listing {}
+
+    record Statement(Window window, String account, @Nullable Instant from, Instant asOf, long openingBalance,
+            long closingBalance, List<StatementRow> rows) implements Listing {}
+
+    /** The ids of the payments that an account made or took. */
+    record Payments(Window window, String account, List<String> ids) implements Listing {}
+
+    /** A partition of the feed as a reader that followed it during the faults saw it, each row by its hash code. */
+    record FollowedFeed(int partition, List<Integer> rows) implements Listing {}
+}

@@ -1,0 +1,45 @@
+package org.payledger.tools.chaos.history;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The API's answers, as far as the checks read them. */
+public final class Views {
+    public static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+
+    private Views() {}
+
+    public record Problem(String code, boolean retryable) {}
+
+    /** Any keyed request's success. A refund names its transaction; every other result's id is one. */
+    public record Created(String id, @Nullable String transaction) {}
+
+    public record Account(String id, long balance, long available) {}
+
+    public record Entry(String account, long amount, String currency) {}
+
+    /** A refund or a dispute. */
+    public record Part(String id, long amount, String status) {}
+
+    public record Payment(String id, String status, String customer, String merchant, long amount, long fee,
+            String currency, long amountRefunded, long amountDisputed, List<Part> refunds, List<Part> disputes,
+            List<Entry> entries) {}
+
+    public record Hold(String id, String status, Instant expires, @Nullable String payment) {}
+
+    public record Snapshot(Instant asOf, Map<String, Long> totals) {}
+
+    public record Transaction(String id, String type, Instant time, List<Entry> entries, @Nullable String payment,
+            @Nullable Fact fact, @Nullable String hold) {}
+
+    public record StatementRow(String transaction, long amount, Instant time) {}
+
+    public record Balance(String id, String currency, long balance) {}
+}

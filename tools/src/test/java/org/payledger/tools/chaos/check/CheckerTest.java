@@ -1,0 +1,262 @@
+package org.payledger.tools.chaos.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.tools.chaos.check.Promise.ANSWERS;
+import static org.payledger.tools.chaos.check.Promise.DURABLE;
+import static org.payledger.tools.chaos.check.Promise.FACTS;
+import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
+import static org.payledger.tools.chaos.check.Promise.HOLDS;
+import static org.payledger.tools.chaos.check.Promise.LISTS;
+import static org.payledger.tools.chaos.check.Promise.NO_OVERDRAFT;
+import static org.payledger.tools.chaos.check.Promise.ONCE;
+import static org.payledger.tools.chaos.check.Promise.ONE_RESULT;
+import static org.payledger.tools.chaos.check.Promise.ORDER;
+import static org.payledger.tools.chaos.check.Promise.SNAPSHOTS;
+import static org.payledger.tools.chaos.check.Promise.TRUE_REFUSALS;
+import static org.payledger.tools.chaos.check.Promise.ZERO_SUM;
+import static org.payledger.tools.chaos.check.Story.PAY;
+import static org.payledger.tools.chaos.check.Story.accepted;
+import static org.payledger.tools.chaos.check.Story.created;
+import static org.payledger.tools.chaos.check.Story.entries;
+import static org.payledger.tools.chaos.check.Story.refused;
+import static org.payledger.tools.chaos.check.Story.replayed;
+import static org.payledger.tools.chaos.check.Story.shown;
+import static org.payledger.tools.chaos.check.Story.time;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.ReadAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.chaos.history.Views.Balance;
+import org.payledger.tools.chaos.history.Views.StatementRow;
+
+/** Each test passes a right history, and then the same one doctored. */
+class CheckerTest {
+    private static final Reply NO_FUNDS = refused(402, "insufficient_funds");
+    private static final Fact REFUND = Fact.ofRefund("succeeded", "re", 100);
+    private static final Notify NOTICE = new Notify("evt", "pay_1", null, REFUND);
+    private static final ReadAccount READ_SHOP = new ReadAccount("shop", null);
+    private static final Operation LOOK_UP = new Operation.ReadPayment("pay_1");
+
+    @Test
+    void aReplayMustBeTheFirstAnswer() {
+        holds(new Story().ask(PAY, replayed(created("pay_1"))));
+        breaks(ONE_RESULT, new Story().ask(PAY, replayed(created("pay_2"))));
+        breaks(ONE_RESULT, new Story().ask(PAY, created("pay_1")));
+    }
+
+    @Test
+    void anotherBodyMustBeRejected() {
+        var other = new Pay("k1", "ann", "shop", 1, 0, "USD", null);
+        holds(new Story().ask(other, refused(422, "idempotency_key_reused")));
+        breaks(ONE_RESULT, new Story().ask(other, NO_FUNDS));
+    }
+
+    @Test
+    void aRefusalMustStand() {
+        holds(new Story().ask(payout("k2", 541), NO_FUNDS).ask(payout("k2", 541), replayed(NO_FUNDS)));
+        breaks(ONE_RESULT, new Story().ask(payout("k2", 541), NO_FUNDS).ask(payout("k2", 541), created("trf_1")));
+    }
+
+    @Test
+    void everyUnknownMustBeSettled() {
+        breaks(ONE_RESULT, new Story().ask(payout("k2", 1), Reply.none("timed out")));
+    }
+
+    @Test
+    void noRequestMayGetA500() {
+        breaks(ANSWERS, new Story().ask(READ_SHOP, refused(500, "internal")));
+    }
+
+    @Test
+    void anAcknowledgedWriteMustBeInTheFeedWithItsEntries() {
+        holds(paidOut(new Story(), "k2", 40));
+        breaks(DURABLE, new Story().ask(payout("k2", 40), created("trf_1")));
+        breaks(DURABLE, new Story().ask(payout("k2", 40), created("trf_1")).post(1, "trf_1", "transfer",
+                entries("shop -41, funding:USD 41")));
+        breaks(DURABLE, new Story().ask(NOTICE, accepted(200)));
+    }
+
+    @Test
+    void nothingElseMayBeInTheFeed() {
+        breaks(ONCE, new Story().post(1, "pay_2", "payment", entries("ann -1, shop 1")));
+        breaks(ONCE, paidOut(new Story(), "k2", 40).post(0, "trf_k2", "transfer", entries("shop -40, funding:USD 40")));
+        breaks(ONCE, new Story().postFact(REFUND, "ann 100, shop -90, fees:USD -10"));
+    }
+
+    @Test
+    void aTransactionMustSumToZero() {
+        holds(new Story().post(0, "txn_9", "shortfall", entries("owed:shop -5, shop 5")));
+        breaks(ZERO_SUM, new Story().post(0, "txn_9", "shortfall", entries("owed:shop -5, shop 6")));
+    }
+
+    @Test
+    void aPartitionMustKeepRealTimeOrder() {
+        Story story = new Story().ask(payout("a", 1), created("trf_a")).ask(payout("b", 1), created("trf_b"));
+        story.post(1, "trf_b", "transfer", entries("shop -1, funding:USD 1")).post(1, "trf_a", "transfer",
+                entries("shop -1, funding:USD 1"));
+        breaks(ORDER, story);
+    }
+
+    @Test
+    void payoutsMustNotOverdrawOrPassADebt() {
+        holds(paidOut(paidOut(new Story(), "k2", 500), "k3", 40));
+        breaks(NO_OVERDRAFT, paidOut(paidOut(new Story(), "k2", 500), "k3", 41));
+        breaks(NO_OVERDRAFT,
+                paidOut(new Story().post(1, "txn_9", "shortfall", entries("owed:shop -5, shop 5")), "k2", 1));
+    }
+
+    @Test
+    void aReadMustHoldWhatWasAcknowledged() {
+        holds(paidOut(new Story(), "k2", 40).ask(READ_SHOP, balance(500)));
+        breaks(FRESH_READS, paidOut(new Story(), "k2", 40).ask(READ_SHOP, balance(540)));
+        breaks(FRESH_READS, paidOut(new Story().ask(READ_SHOP, balance(500)), "k2", 40));
+        breaks(FRESH_READS, new Story().ask(READ_SHOP, refused(404, "account_not_found")));
+    }
+
+    @Test
+    void aConcurrentReadMayHoldAWriteOrNotButNoPartOfIt() {
+        holds(readDuringPayout(540));
+        holds(readDuringPayout(500));
+        breaks(FRESH_READS, readDuringPayout(520));
+    }
+
+    @Test
+    void aRefusalMustHaveBeenTrue() {
+        holds(new Story().ask(payout("k2", 541), NO_FUNDS));
+        breaks(TRUE_REFUSALS, new Story().ask(payout("k2", 540), NO_FUNDS));
+        breaks(TRUE_REFUSALS, paidOut(new Story().ask(payout("k2", 540), NO_FUNDS), "k3", 1));
+        breaks(TRUE_REFUSALS, new Story().ask(payout("k2", 1), refused(404, "account_not_found")));
+        breaks(TRUE_REFUSALS, new Story().ask(payout("k2", 1), refused(422, "idempotency_key_expired")));
+    }
+
+    @Test
+    void aFactMustMoveItsMoneyOnce() {
+        holds(refunded(new Story()).ask(NOTICE, accepted(200)));
+        breaks(FACTS, new Story().ask(NOTICE, accepted(200)).postFact(REFUND, "ann 100, shop -100"));
+        breaks(FACTS, refunded(refunded(new Story())));
+    }
+
+    @Test
+    void aLookUpMustShowAcknowledgedFactsAndNeverGoBack() {
+        holds(refunded(new Story().ask(LOOK_UP, payment(false))).ask(LOOK_UP, payment(true)));
+        breaks(FRESH_READS, refunded(new Story()).ask(LOOK_UP, payment(false)));
+        breaks(FACTS, refunded(new Story().ask(NOTICE, Reply.none("timed out")).ask(LOOK_UP, payment(true)).ask(LOOK_UP,
+                payment(false))));
+    }
+
+    @Test
+    void aHoldMustReserveItsFundsAndEndOnce() {
+        var end = new Operation.VoidHold("k3", "hold_1");
+        var capture = new Operation.Capture("k4", "hold_1", 300, 0);
+        holds(held(400).ask(end, created("hold_1")).postHoldEnd("hold_1").ask(capture, refused(422, "hold_ended")));
+        breaks(NO_OVERDRAFT, held(401));
+        breaks(TRUE_REFUSALS, held(400).ask(capture, refused(422, "hold_ended")));
+        breaks(HOLDS, held(400).postHoldEnd("hold_1"));
+        breaks(HOLDS, held(400).ask(end, created("hold_1")).postHoldEnd("hold_1").ask(capture, created("pay_2")).post(0,
+                "pay_2", "payment", entries("ann -300, shop 300")));
+    }
+
+    @Test
+    void aTransferMayBeReversedOnce() {
+        holds(reversed(paidOut(new Story(), "k2", 40), "k3"));
+        breaks(HOLDS, reversed(reversed(paidOut(new Story(), "k2", 40), "k3"), "k4"));
+    }
+
+    @Test
+    void aSnapshotMustHoldThePastAndNotTheFuture() {
+        holds(snapshot(new Story(), 2));
+        breaks(SNAPSHOTS, snapshot(new Story(), 1));
+        breaks(SNAPSHOTS, paidOut(snapshot(new Story(), 3), "k2", 1));
+    }
+
+    @Test
+    void aListingMustShowEveryBalanceAsItWas() {
+        List<Balance> atOpening = List.of(new Balance("ann", "USD", 1000), new Balance("funding:USD", "USD", -1000));
+        holds(new Story().list(new Listing.Balances(time(1), atOpening)));
+        breaks(SNAPSHOTS, new Story().list(new Listing.Balances(time(2), atOpening)));
+        breaks(SNAPSHOTS, new Story().list(new Listing.Balances(time(1), List.of())));
+    }
+
+    @Test
+    void listsMustNeitherSkipNorRepeat() {
+        var row = new StatementRow("pay_1", 540, time(2));
+        holds(statement(List.of(row)));
+        breaks(LISTS, statement(List.of()));
+        breaks(LISTS, statement(List.of(row, row)));
+        var story = new Story();
+        breaks(LISTS, story.list(new Listing.Payments(story.next(), "shop", List.of())));
+        breaks(LISTS,
+                new Story().list(new Listing.FollowedFeed(0, List.of(story.feed.getFirst().getLast().hashCode()))));
+    }
+
+    private static Transfer payout(String key, long amount) {
+        return new Transfer(key, "shop", "funding:USD", amount, "USD");
+    }
+
+    private static Story paidOut(Story story, String key, long amount) {
+        return story.ask(payout(key, amount), created("trf_" + key)).post(1, "trf_" + key, "transfer",
+                entries("shop " + -amount + ", funding:USD " + amount));
+    }
+
+    private static Story reversed(Story story, String key) {
+        return story.ask(new Operation.Reverse(key, "trf_k2"), created("txn_" + key)).post(1, "txn_" + key, "reversal",
+                entries("shop 40, funding:USD -40"));
+    }
+
+    private static Story readDuringPayout(long balance) {
+        var story = new Story();
+        long sent = story.next().start();
+        return paidOut(story, "k2", 40).askSince(sent, READ_SHOP, balance(balance));
+    }
+
+    private static Story refunded(Story story) {
+        return story.ask(NOTICE, accepted(200)).postFact(REFUND, "ann 100, shop -90, fees:USD -10");
+    }
+
+    private static Story held(long amount) {
+        return new Story()
+                .ask(new Operation.PlaceHold("k2", "ann", "shop", amount, "USD", 60),
+                        shown(201, new Views.Hold("hold_1", "open", time(60), null)))
+                .post(0, "hold_1", "hold", List.of());
+    }
+
+    private static Story snapshot(Story story, int asOf) {
+        return story.ask(new Operation.TakeSnapshot(), shown(201, new Views.Snapshot(time(asOf), Map.of("USD", 0L))));
+    }
+
+    private static Story statement(List<StatementRow> rows) {
+        var story = new Story();
+        return story.list(new Listing.Statement(story.next(), "shop", null, time(2), 0, 540, rows));
+    }
+
+    private static Reply balance(long balance) {
+        return shown(200, new Views.Account("shop", balance, balance));
+    }
+
+    private static Reply payment(boolean refunded) {
+        return shown(200,
+                new Views.Payment("pay_1", refunded ? "succeeded" : "pending", "ann", "shop", 600, 60, "USD",
+                        refunded ? 100 : 0, 0,
+                        refunded ? List.of(new Views.Part("re", 100, "succeeded")) : List.of(), List.of(),
+                        entries(refunded ? "ann -500, shop 450, fees:USD 50" : "ann -600, shop 540, fees:USD 60")));
+    }
+
+    private static void holds(Story story) {
+        Findings findings = story.check();
+        assertThat(findings.broken()).as(findings.toString()).isEmpty();
+    }
+
+    private static void breaks(Promise promise, Story story) {
+        Findings findings = story.check();
+        assertThat(findings.broken()).as(findings.toString()).contains(promise);
+    }
+}
