@@ -1,0 +1,230 @@
+package org.payledger.tools.chaos.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.payledger.client.WebhookSigner;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Views.Created;
+import org.payledger.tools.chaos.history.Views.Transaction;
+import org.payledger.tools.load.LoadClient;
+import org.payledger.tools.load.LoadSettings;
+
+/** All the clients of a run, through its phases: open accounts, send traffic, settle, and read everything back. */
+public final class Clients implements AutoCloseable {
+    private static final int PAYMENTS_PER_SECOND_AND_LOOP = 4000;
+    private static final int BATCH = 500;
+    private static final int READ_BACK_IN_FLIGHT = 512;
+    private static final Executor THREADS = Thread::startVirtualThread;
+
+    private final Recorder recorder;
+    private final Population people;
+    private final int paymentsPerSecond;
+    private final SplittableRandom seeds;
+    private final EventLoopGroup loops;
+    private final List<Caller> callers = new ArrayList<>();
+    private final Readers readers;
+    private final List<Future<?>> pacers = new ArrayList<>();
+    private final List<CompletableFuture<?>> reading = new ArrayList<>();
+    private volatile boolean running;
+
+    public Clients(LoadSettings settings, String webhookSecret, Population people, int paymentsPerSecond, long seed,
+            Recorder recorder) {
+        this.recorder = recorder;
+        this.people = people;
+        this.paymentsPerSecond = paymentsPerSecond;
+        seeds = new SplittableRandom(seed);
+        int count = Math.ceilDiv(paymentsPerSecond, PAYMENTS_PER_SECOND_AND_LOOP);
+        loops = LoadClient.newLoops(count + 1);
+        var requests = new Requests(new WebhookSigner(webhookSecret));
+        for (int i = 0; i < count; i++)
+            callers.add(new Caller(loops.next(), settings, requests, recorder, seeds.split()));
+        LoadSettings patient = settings.withConnections(16, 1).withTimeout(Duration.ofSeconds(10));
+        readers = new Readers(new Caller(loops.next(), patient, requests, recorder, seeds.split()), recorder);
+    }
+
+    /** Whether nothing was ever posted to the ledger. The checks account for all that it holds. */
+    public boolean ledgerIsNew(Duration patience) throws InterruptedException, TimeoutException {
+        return await(CompletableFuture.supplyAsync(
+                () -> IntStream.range(0, readers.partitions()).allMatch(readers::isEmpty), THREADS), patience);
+    }
+
+    public void openAccounts(Duration patience) throws InterruptedException, TimeoutException {
+        List<OpenAccount> accounts = people.accounts();
+        for (int from = 0, turn = 0; from < accounts.size(); from += BATCH, turn++) {
+            List<OpenAccount> batch = accounts.subList(from, Math.min(accounts.size(), from + BATCH));
+            Caller caller = callers.get(turn % callers.size());
+            caller.loop().submit(() -> caller.sendBatch(batch, _ -> {})).sync();
+            if (turn % 8 == 7) awaitAnswers(patience);
+        }
+        awaitAnswers(patience);
+    }
+
+    public void start(int racesPerSecond) {
+        running = true;
+        for (Caller caller : callers) {
+            pace(caller, paymentsPerSecond, new StandardMix(caller, people, seeds.split())::nextPayment);
+            pace(caller, racesPerSecond, new Races(caller, people, seeds.split())::next);
+        }
+        repeat(100, readers::snapshot);
+        repeat(200, random -> readers.statement(random, people));
+        repeat(1000, readers::payments);
+        repeat(3000, random -> readers.balances(random, 1));
+        reading.add(CompletableFuture.runAsync(this::followFeed, THREADS));
+    }
+
+    /** See {@link Caller#beginOutage}. */
+    public void setCutOff(boolean cutOff) {
+        callers.forEach(caller -> caller.loop().execute(cutOff ? caller::beginOutage : caller::endOutage));
+    }
+
+    /** Stops new traffic, and waits until every request that was ever sent has a final answer. */
+    public void settle(Duration patience) throws InterruptedException, TimeoutException {
+        running = false;
+        pacers.forEach(pacer -> pacer.cancel(false));
+        awaitAnswers(patience);
+        for (CompletableFuture<?> reader : reading)
+            await(reader, patience);
+    }
+
+    /** Sends every key and body once more, reads every account, payment and hold, and returns the whole feed. */
+    public List<List<Transaction>> readBack(Duration patience) throws InterruptedException, TimeoutException {
+        Set<Operation> operations = new HashSet<>();
+        for (Exchange exchange : recorder.exchanges()) {
+            Operation operation = exchange.operation();
+            if (operation instanceof OpenAccount open) operations.add(new Operation.ReadAccount(open.id(), null));
+            if (!(operation instanceof Operation.Keyed) || exchange.reply().unknown()) continue;
+            operations.add(operation);
+            if (!exchange.reply().succeeded()) continue;
+            String id = exchange.reply().as(Created.class).id();
+            if (operation instanceof Operation.Pay || operation instanceof Operation.Capture)
+                operations.add(new Operation.ReadPayment(id));
+            if (operation instanceof Operation.PlaceHold) operations.add(new Operation.ReadHold(id));
+        }
+        Iterator<Operation> work = operations.iterator();
+        for (Caller caller : callers) {
+            caller.loop().submit(() -> IntStream.range(0, READ_BACK_IN_FLIGHT).forEach(_ -> sendNext(caller, work)))
+                    .sync();
+        }
+        Duration longer = patience.plusMillis(operations.size() / 2);
+        awaitAnswers(longer);
+        RandomGenerator random = seeds.split();
+        return await(CompletableFuture.supplyAsync(() -> {
+            readers.balances(random, Integer.MAX_VALUE);
+            readers.snapshot(random);
+            readers.balances(random, 1);
+            return IntStream.range(0, readers.partitions()).parallel().mapToObj(this::wholePartition).toList();
+        }, THREADS), longer);
+    }
+
+    /** The latest attempt that got no final answer, as evidence when the run cannot finish. */
+    public String lastUnknown() {
+        return recorder.exchanges().stream().filter(exchange -> exchange.reply().unknown()).reduce((_, later) -> later)
+                .map(Exchange::toString).orElse("none");
+    }
+
+    private List<Transaction> wholePartition(int partition) {
+        List<Transaction> rows = new ArrayList<>();
+        readers.new Follower(partition).catchUp(rows::add);
+        return rows;
+    }
+
+    private static void sendNext(Caller caller, Iterator<Operation> work) {
+        Operation next;
+        synchronized (work) {
+            if (!work.hasNext()) return;
+            next = work.next();
+        }
+        caller.send(next, _ -> sendNext(caller, work));
+    }
+
+    /** Open loop: steps that fall due while the cluster is stalled are still taken. */
+    private void pace(Caller caller, int totalPerSecond, Runnable step) {
+        double perNano = totalPerSecond / 1e9 / callers.size();
+        long start = recorder.now();
+        long[] taken = {0};
+        pacers.add(caller.loop().scheduleWithFixedDelay(() -> {
+            for (double due = (recorder.now() - start) * perNano; taken[0] + 1 <= due; taken[0]++)
+                step.run();
+        }, 1, 1, MILLISECONDS));
+    }
+
+    private void repeat(long pauseMillis, Consumer<RandomGenerator> read) {
+        RandomGenerator random = seeds.split();
+        reading.add(CompletableFuture.runAsync(() -> {
+            while (running) {
+                read.accept(random);
+                LockSupport.parkNanos(MILLISECONDS.toNanos(pauseMillis));
+            }
+        }, THREADS));
+    }
+
+    private void followFeed() {
+        List<CompletableFuture<?>> followers = new ArrayList<>();
+        while (running) {
+            for (int known = readers.partitions(); followers.size() < known;) {
+                int partition = followers.size();
+                followers.add(CompletableFuture.runAsync(() -> follow(partition), THREADS));
+            }
+            LockSupport.parkNanos(MILLISECONDS.toNanos(1000));
+        }
+        followers.forEach(CompletableFuture::join);
+    }
+
+    private void follow(int partition) {
+        Readers.Follower follower = readers.new Follower(partition);
+        List<Integer> rows = new ArrayList<>();
+        while (running) {
+            follower.catchUp(row -> rows.add(row.hashCode()));
+            LockSupport.parkNanos(MILLISECONDS.toNanos(50));
+        }
+        recorder.listings().add(new Listing.FollowedFeed(partition, rows));
+    }
+
+    private void awaitAnswers(Duration patience) throws InterruptedException, TimeoutException {
+        long deadline = recorder.now() + patience.toNanos();
+        for (Caller caller : callers) {
+            caller.loop().submit(() -> {}).sync();
+            while (caller.unfinished() > 0) {
+                if (recorder.now() > deadline)
+                    throw new TimeoutException(
+                            callers.stream().mapToLong(Caller::unfinished).sum() + " requests have no answer");
+                Thread.sleep(5);
+            }
+        }
+    }
+
+    private static <T> T await(CompletableFuture<T> result, Duration patience)
+            throws InterruptedException, TimeoutException {
+        try {
+            return result.get(patience.toMillis(), MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause());
+        }
+    }
+
+    @Override
+    public void close() {
+        running = false;
+        loops.shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
+    }
+}

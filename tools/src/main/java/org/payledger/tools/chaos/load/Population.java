@@ -1,0 +1,64 @@
+package org.payledger.tools.chaos.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+
+/**
+ * The accounts of a run: many rich ones in dollars for the standard mix, and a few in euros that are always close to
+ * empty. Shoppers are rich euro customers on every shard, so that the small merchants are split.
+ */
+public record Population(int customers, int merchants) {
+    static final String PLAIN = "USD";
+    static final String CONTENDED = "EUR";
+    private static final int SMALL_CUSTOMERS = 12;
+    private static final int SMALL_MERCHANTS = 6;
+    private static final int SHOPPERS = 64;
+    private static final long RICH = 1_000_000_000_000L;
+
+    List<OpenAccount> accounts() {
+        List<OpenAccount> all = new ArrayList<>();
+        for (int i = 0; i < customers; i++)
+            all.add(new OpenAccount("c" + i, "customer", PLAIN, RICH, 0));
+        for (int i = 0; i < merchants; i++)
+            all.add(new OpenAccount("m" + i, "merchant", PLAIN, 0, 0));
+        for (int i = 0; i < SHOPPERS; i++)
+            all.add(new OpenAccount("shopper" + i, "customer", CONTENDED, RICH, 0));
+        for (int i = 0; i < SMALL_CUSTOMERS; i++)
+            all.add(new OpenAccount("small-c" + i, "customer", CONTENDED, 2000, i % 3 == 0 ? 500 : 0));
+        for (int i = 0; i < SMALL_MERCHANTS; i++)
+            all.add(new OpenAccount("small-m" + i, "merchant", CONTENDED, 0, i % 3 == 0 ? 500 : 0));
+        return all;
+    }
+
+    String customer(RandomGenerator random) {
+        return "c" + random.nextInt(customers);
+    }
+
+    /** A log-uniform rank, which is Zipf's law with exponent 1 in continuous form. */
+    String merchant(RandomGenerator random) {
+        return "m" + ((int) Math.pow(merchants + 1, random.nextDouble()) - 1);
+    }
+
+    static String shopper(RandomGenerator random) {
+        return "shopper" + random.nextInt(SHOPPERS);
+    }
+
+    static String smallCustomer(RandomGenerator random) {
+        return "small-c" + random.nextInt(SMALL_CUSTOMERS);
+    }
+
+    static String smallMerchant(RandomGenerator random) {
+        return "small-m" + random.nextInt(SMALL_MERCHANTS);
+    }
+
+    static String small(RandomGenerator random) {
+        return random.nextBoolean() ? smallCustomer(random) : smallMerchant(random);
+    }
+
+    static String newId(RandomGenerator random) {
+        return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+}

@@ -1,0 +1,223 @@
+package org.payledger.tools.chaos.load;
+
+import static org.payledger.tools.chaos.load.Population.CONTENDED;
+import static org.payledger.tools.chaos.load.Population.PLAIN;
+import static org.payledger.tools.chaos.load.Population.newId;
+import static org.payledger.tools.chaos.load.Population.shopper;
+import static org.payledger.tools.chaos.load.Population.small;
+import static org.payledger.tools.chaos.load.Population.smallCustomer;
+import static org.payledger.tools.chaos.load.Population.smallMerchant;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.Keyed;
+import org.payledger.tools.chaos.history.Operation.MultiLeg;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.ReadAccount;
+import org.payledger.tools.chaos.history.Operation.ReadHold;
+import org.payledger.tools.chaos.history.Operation.ReadKey;
+import org.payledger.tools.chaos.history.Operation.ReadPayment;
+import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Operation.Reverse;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Operation.VoidHold;
+import org.payledger.tools.chaos.history.Views.Account;
+import org.payledger.tools.chaos.history.Views.Created;
+import org.payledger.tools.chaos.history.Views.Entry;
+
+/** Short stories in which requests race each other on a few nearly empty accounts. */
+record Races(Caller caller, Population people, RandomGenerator random) {
+    private static final String FUNDING = "funding:" + CONTENDED;
+
+    void next() {
+        List<Runnable> stories = List.of(this::eventfulPayment, this::eventfulPayment, this::earlyFacts, this::topUp,
+                this::racingPayouts, this::reversedTransfer, this::multiLeg, this::racingRefunds, this::hold,
+                this::reusedKey, this::newAccount, this::batch, this::wrongAccounts, this::read, this::read);
+        stories.get(random.nextInt(stories.size())).run();
+    }
+
+    /** Facts come in any order, repeat and contradict each other, often after the merchant was paid out. */
+    private void eventfulPayment() {
+        Pay pay = payment();
+        whenApplied(pay, id -> {
+            caller.send(new ReadAccount(pay.merchant(), null));
+            times(1, 5, () -> soon(() -> caller.send(new Notify(newId(random), id, null, fact(pay.amount())),
+                    _ -> caller.send(new ReadPayment(id)))));
+        });
+    }
+
+    private void earlyFacts() {
+        Pay pay = payment();
+        times(1, 3, () -> soon(() -> caller.send(new Notify(newId(random), null, pay.key(), fact(pay.amount())),
+                _ -> caller.send(new ReadKey(pay.key())))));
+        soon(() -> caller.send(pay, _ -> caller.send(new ReadKey(pay.key()))));
+    }
+
+    private void topUp() {
+        String customer = smallCustomer(random);
+        caller.send(new Transfer(key(customer), FUNDING, customer, random.nextLong(1, 3000), CONTENDED),
+                _ -> caller.send(new ReadAccount(customer, null)));
+    }
+
+    private void racingPayouts() {
+        String account = random.nextInt(8) == 0 ? "fees:" + CONTENDED : small(random);
+        caller.send(new ReadAccount(account, null), reply -> {
+            long available = reply.succeeded() ? reply.as(Account.class).available() : 0;
+            times(2, 3, () -> caller.send(new Transfer(key(account), account, FUNDING,
+                    Math.max(1, available / random.nextInt(1, 3)), CONTENDED)));
+        });
+    }
+
+    private void reversedTransfer() {
+        String from = smallMerchant(random);
+        whenApplied(new Transfer(key(from), from, smallCustomer(random), amount(), CONTENDED), this::perhapsReverse);
+    }
+
+    private void multiLeg() {
+        String customer = smallCustomer(random);
+        String merchant = smallMerchant(random);
+        long first = amount();
+        long second = amount();
+        List<Entry> legs = switch (random.nextInt(3)) {
+            case 0 -> List.of(new Entry(customer, -first - second, CONTENDED), new Entry(merchant, first, CONTENDED),
+                    new Entry("fees:" + CONTENDED, second, CONTENDED));
+            case 1 -> List.of(new Entry(customer, -first, CONTENDED), new Entry(merchant, -second, CONTENDED),
+                    new Entry(shopper(random), first + second, CONTENDED));
+            default -> List.of(new Entry(customer, -first, CONTENDED), new Entry(FUNDING, first, CONTENDED),
+                    new Entry("funding:" + PLAIN, -second, PLAIN), new Entry(people.customer(random), second, PLAIN));
+        };
+        whenApplied(new MultiLeg(key(customer), legs), this::perhapsReverse);
+    }
+
+    private void perhapsReverse(String transaction) {
+        times(0, 2, () -> soon(() -> caller.send(new Reverse(newId(random), transaction))));
+    }
+
+    private void racingRefunds() {
+        Pay pay = payment();
+        whenApplied(pay, id -> times(2, 3, () -> soon(() -> {
+            var refund = new Refund(newId(random), id, "own" + random.nextInt(4), 1 + random.nextLong(pay.amount()));
+            whenApplied(refund, _ -> {
+                Fact notice = Fact.ofRefund(random.nextInt(4) == 0 ? "failed" : "succeeded", refund.refund(),
+                        refund.amount());
+                caller.send(new Notify(newId(random), id, null, notice), _ -> caller.send(new ReadPayment(id)));
+            });
+        })));
+    }
+
+    private void hold() {
+        String customer = smallCustomer(random);
+        var hold = new PlaceHold(key(customer), customer, smallMerchant(random), amount(), CONTENDED,
+                random.nextInt(1, 3));
+        whenApplied(hold, id -> {
+            caller.send(new ReadAccount(customer, null));
+            long delayMillis = random.nextBoolean() ? 0 : hold.expiresInSeconds() * 1000 - random.nextInt(40);
+            caller.later(delayMillis, () -> times(0, 3, () -> {
+                long amount = 1 + random.nextLong(hold.amount() + hold.amount() / 8);
+                Keyed end = random.nextBoolean()
+                        ? new Capture(newId(random), id, amount, amount / 10)
+                        : new VoidHold(newId(random), id);
+                caller.send(end, _ -> caller.send(new ReadHold(id)));
+            }));
+        });
+    }
+
+    /** One key with other payers, other metadata or another operation, at once or later. */
+    private void reusedKey() {
+        Pay pay = payment();
+        caller.send(pay);
+        times(1, 3, () -> soon(() -> caller.send(switch (random.nextInt(4)) {
+            case 0 -> new Transfer(pay.key(), FUNDING, smallCustomer(random), pay.amount(), CONTENDED);
+            case 1 -> new Pay(pay.key(), pay.customer(), pay.merchant(), pay.amount(), pay.fee(), CONTENDED, "other");
+            default -> new Pay(pay.key(), shopper(random), pay.merchant(), pay.amount(), pay.fee(), CONTENDED, null);
+        })));
+    }
+
+    /** An account is used while two definitions of it race. */
+    private void newAccount() {
+        String id = "new-" + newId(random);
+        times(1, 2,
+                () -> soon(() -> caller.send(new OpenAccount(id, "merchant", CONTENDED, random.nextInt(2) * 100L, 0),
+                        _ -> caller.send(new ReadAccount(id, null)))));
+        times(1, 3,
+                () -> soon(() -> caller.send(new Pay(newId(random), shopper(random), id, amount(), 0, CONTENDED, null),
+                        _ -> caller.send(new ReadAccount(id, null)))));
+    }
+
+    private void batch() {
+        Pay repeated = payment();
+        caller.sendBatch(
+                Stream.concat(Stream.of(repeated, repeated), Stream.generate(this::payment).limit(random.nextInt(3)))
+                        .toList(),
+                _ -> {});
+    }
+
+    private void wrongAccounts() {
+        String merchant = random.nextBoolean() ? people.merchant(random) : smallCustomer(random);
+        caller.send(new Pay(newId(random), shopper(random), merchant, amount(), 0, CONTENDED, null));
+    }
+
+    private void read() {
+        String account = small(random);
+        caller.send(new ReadAccount(switch (random.nextInt(10)) {
+            case 0 -> "owed:" + account;
+            case 1 -> List.of("fees:", "funding:", "disputes:").get(random.nextInt(3)) + CONTENDED;
+            default -> account;
+        }, null));
+    }
+
+    /** Sends the write, sometimes with a duplicate in flight, and passes on its id if it succeeds. */
+    private void whenApplied(Keyed write, Consumer<String> then) {
+        if (random.nextInt(3) == 0) soon(() -> caller.send(write));
+        caller.send(write, reply -> {
+            if (reply.succeeded()) then.accept(reply.as(Created.class).id());
+        });
+    }
+
+    private Pay payment() {
+        String customer = random.nextBoolean() ? shopper(random) : smallCustomer(random);
+        long amount = amount();
+        return new Pay(key(customer), customer, smallMerchant(random), amount, random.nextLong(amount / 4 + 1),
+                CONTENDED, null);
+    }
+
+    private Fact fact(long paymentAmount) {
+        int number = random.nextInt(2);
+        long amount = random.nextInt(10) == 0
+                ? 1 + random.nextLong(2 * paymentAmount)
+                : 1 + paymentAmount / (2 + number);
+        return switch (random.nextInt(8)) {
+            case 0 -> Fact.SUCCEEDED;
+            case 1 -> Fact.FAILED;
+            case 2, 3 -> Fact.ofRefund("succeeded", "re" + number, amount);
+            case 4 -> Fact.ofRefund("failed", "re" + number, amount);
+            default -> Fact.ofDispute(List.of("opened", "lost", "won").get(random.nextInt(3)), "dp" + number, amount);
+        };
+    }
+
+    /** One key in four is tagged with its account. */
+    private String key(String account) {
+        return (random.nextInt(4) == 0 ? "{" + account + "}" : "") + newId(random);
+    }
+
+    private long amount() {
+        return random.nextLong(1, 1000);
+    }
+
+    private void times(int least, int most, Runnable step) {
+        for (int left = random.nextInt(least, most + 1); left > 0; left--)
+            step.run();
+    }
+
+    /** At once, or within a round trip, or well after it. */
+    private void soon(Runnable step) {
+        caller.later(random.nextInt(new int[]{1, 10, 300}[random.nextInt(3)]), step);
+    }
+}

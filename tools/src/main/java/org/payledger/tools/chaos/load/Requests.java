@@ -1,0 +1,114 @@
+package org.payledger.tools.chaos.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.payledger.tools.chaos.history.Views.JSON;
+
+import java.net.URLEncoder;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.payledger.client.WebhookSigner;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.Keyed;
+import org.payledger.tools.chaos.history.Operation.MultiLeg;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Operation.Reverse;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Operation.VoidHold;
+import org.payledger.tools.chaos.history.Operation.Write;
+import org.payledger.tools.load.Request;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Operations as HTTP requests. */
+record Requests(WebhookSigner signer) {
+    Request of(Operation operation) {
+        return switch (operation) {
+            case Keyed keyed -> Request.keyed(path(keyed), keyed.key(), JSON.writeValueAsBytes(body(keyed)));
+            case OpenAccount open -> Request.post(path(open), JSON.writeValueAsBytes(body(open)));
+            case Notify notify -> signed(notify);
+            case Operation.ReadAccount read ->
+                Request.get("/v1/accounts/" + read.account() + (read.asOf() == null ? "" : "?as_of=" + read.asOf()));
+            case Operation.ReadPayment read -> Request.get("/v1/payments/" + read.payment());
+            case Operation.ReadKey read -> Request.get("/v1/payments?key=" + URLEncoder.encode(read.key(), UTF_8));
+            case Operation.ReadHold read -> Request.get("/v1/holds/" + read.hold());
+            case Operation.TakeSnapshot _ -> Request.post("/v1/snapshots", new byte[0]);
+            case Operation.ReadPage page -> Request.get(page.path());
+        };
+    }
+
+    static Request batch(List<? extends Write> writes) {
+        ObjectNode batch = JSON.createObjectNode();
+        ArrayNode items = batch.putArray("requests");
+        for (Write write : writes) {
+            ObjectNode item = items.addObject().put("path", path(write)).set("body", body(write));
+            if (write instanceof Keyed keyed) item.put("key", keyed.key());
+        }
+        return Request.post("/v1/batch", JSON.writeValueAsBytes(batch));
+    }
+
+    private Request signed(Notify notify) {
+        byte[] body = JSON.writeValueAsBytes(body(notify));
+        Request request = Request.post(path(notify), body);
+        for (Map.Entry<String, String> header : signer.headers(notify.event(), Instant.now().getEpochSecond(), body)
+                .entrySet()) {
+            request = request.withHeader(header.getKey(), header.getValue());
+        }
+        return request;
+    }
+
+    private static String path(Write write) {
+        return switch (write) {
+            case OpenAccount _ -> "/v1/accounts";
+            case Notify _ -> "/v1/notifications";
+            case Pay _ -> "/v1/payments";
+            case Transfer _ -> "/v1/transfers";
+            case MultiLeg _ -> "/v1/transactions";
+            case Reverse _ -> "/v1/reversals";
+            case Refund _ -> "/v1/refunds";
+            case PlaceHold _ -> "/v1/holds";
+            case Capture capture -> "/v1/holds/" + capture.hold() + "/capture";
+            case VoidHold end -> "/v1/holds/" + end.hold() + "/void";
+        };
+    }
+
+    private static ObjectNode body(Write write) {
+        ObjectNode body = JSON.createObjectNode();
+        return switch (write) {
+            case OpenAccount open -> JSON.valueToTree(open);
+            case Notify notify -> notification(notify);
+            case Pay pay -> {
+                if (pay.note() != null) body.putObject("metadata").put("note", pay.note());
+                yield body.put("customer", pay.customer()).put("merchant", pay.merchant()).put("amount", pay.amount())
+                        .put("fee", pay.fee()).put("currency", pay.currency());
+            }
+            case Transfer transfer -> body.put("from", transfer.from()).put("to", transfer.to())
+                    .put("amount", transfer.amount()).put("currency", transfer.currency());
+            case MultiLeg multi -> body.putPOJO("legs", multi.legs());
+            case Reverse reverse -> body.put("transaction", reverse.transaction());
+            case Refund refund ->
+                body.put("payment", refund.payment()).put("refund", refund.refund()).put("amount", refund.amount());
+            case PlaceHold hold -> body.put("customer", hold.customer()).put("merchant", hold.merchant())
+                    .put("amount", hold.amount()).put("currency", hold.currency())
+                    .put("expires_in", hold.expiresInSeconds());
+            case Capture capture -> body.put("amount", capture.amount()).put("fee", capture.fee());
+            case VoidHold _ -> body;
+        };
+    }
+
+    private static ObjectNode notification(Notify notify) {
+        Fact fact = notify.fact();
+        ObjectNode body = JSON.createObjectNode().put("id", notify.event()).put("type", fact.type());
+        if (notify.payment() != null) body.put("payment", notify.payment());
+        if (notify.paymentKey() != null) body.put("payment_key", notify.paymentKey());
+        if (fact.refund() != null) body.put("refund", fact.refund()).put("amount", fact.amount());
+        if (fact.dispute() != null) body.put("dispute", fact.dispute()).put("amount", fact.amount());
+        return body;
+    }
+}
