@@ -27,10 +27,6 @@ public sealed interface Order {
             Checks.require(!Accounts.isInternal(to), "to may not be a disputes: or owed: account");
             Checks.require(!from.equals(to), "from and to must differ");
         }
-
-        public List<Leg> legs() {
-            return List.of(new Leg(from, currency, -amount), new Leg(to, currency, amount));
-        }
     }
 
     /** An atomic transaction of several legs. */

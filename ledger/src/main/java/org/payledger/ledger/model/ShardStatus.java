@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param openAnomalies a count for each {@link Anomaly.Kind}, by ordinal
  * @param parkedKeys how many keys have facts waiting for their payment
+ * @param shardsKnown one more than the highest shard that it has exchanged slots with, or than the first shards
  */
 public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openAnomalies,
-        long parkedKeys) {}
+        long parkedKeys, int shardsKnown) {}

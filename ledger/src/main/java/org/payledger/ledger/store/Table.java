@@ -4,7 +4,7 @@ package org.payledger.ledger.store;
 public enum Table {
     /** Slot and key hash (18 bytes) to the key's claim. One insert per keyed request; nearly every get misses. */
     CLAIMS(true),
-    /** Slot and key hash (18 bytes) to the key's result. Used like {@link #CLAIMS}. */
+    /** Claim time and key hash (24 bytes) to the key's result. One insert per keyed request, nearly in order. */
     RESULTS(true),
     /** Slot and account id to this shard's sub-account. Read and rewritten by each posting. */
     ACCOUNTS(false),

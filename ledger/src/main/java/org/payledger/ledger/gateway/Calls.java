@@ -1,0 +1,155 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** Sends commands and queries, those of one loop turn in one frame per shard, and carries the clock between shards. */
+final class Calls {
+    private static final int MAX_FRAME_BYTES = 128 * 1024;
+    private static final int MAX_FRAME_CALLS = 1024;
+    /** With the pauses of {@link #pause}, a slot may be between shards for about two seconds. */
+    private static final int MAX_HOPS = 45;
+    private static final int MAX_PAUSE_MILLIS = 50;
+
+    private final class Outbox {
+        final int shard;
+        final ShardPort.Access access;
+        final Encoder frame = new Encoder(256);
+        List<CompletableFuture<Reply>> waiting = new ArrayList<>();
+
+        Outbox(int shard, ShardPort.Access access) {
+            this.shard = shard;
+            this.access = access;
+        }
+
+        <T> CompletableFuture<Reply> add(Codec<T> codec, T call, boolean alone) {
+            if (waiting.isEmpty()) {
+                if (filled.isEmpty()) port.soon(Calls.this::flush);
+                filled.add(this);
+                Frames.start(frame);
+            }
+            codec.write(frame, call);
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            waiting.add(reply);
+            if (alone || waiting.size() == MAX_FRAME_CALLS || frame.size() >= MAX_FRAME_BYTES) send();
+            return reply;
+        }
+
+        void send() {
+            if (waiting.isEmpty()) return;
+            List<CompletableFuture<Reply>> sent = waiting;
+            waiting = new ArrayList<>();
+            port.send(shard, access, Frames.finish(frame, clock)).thenAccept(replies -> deliver(replies, sent))
+                    .exceptionally(failure -> {
+                        sent.forEach(reply -> reply.completeExceptionally(failure));
+                        return null;
+                    });
+        }
+    }
+
+    private final ShardPort port;
+    private final Supplier<SlotMap> map;
+    private final Map<Integer, Outbox> outboxes = new HashMap<>();
+    private final List<Outbox> filled = new ArrayList<>();
+    private long clock;
+
+    Calls(ShardPort port, Supplier<SlotMap> map) {
+        this.port = port;
+        this.map = map;
+    }
+
+    /** The latest time of any shard that has replied. */
+    long clock() {
+        return clock;
+    }
+
+    int shards() {
+        return map.get().shards();
+    }
+
+    int shardOf(int slot) {
+        return map.get().shardOf(slot);
+    }
+
+    /** Sends a command that begins a request. */
+    CompletableFuture<Reply> start(int shard, Command command) {
+        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, false);
+    }
+
+    CompletableFuture<Reply> write(int shard, Command command) {
+        return outbox(shard, ShardPort.Access.FINISH).add(Frames.COMMANDS, command, false);
+    }
+
+    /** A query's time must not be beyond {@link #clock}, since a shard that is behind it is moved up to that. */
+    CompletableFuture<Reply> read(int shard, Query query) {
+        CompletableFuture<Reply> reply = outbox(shard, ShardPort.Access.READ).add(Frames.QUERIES, query, query.bulky());
+        return query.asOf() == 0
+                ? reply
+                : reply.thenCompose(first -> first instanceof Reply.Behind
+                        ? write(shard, new Command.Tick()).thenCompose(_ -> read(shard, query))
+                        : completedFuture(first));
+    }
+
+    /** Calls the owner of a slot, following it if it has moved. */
+    CompletableFuture<Reply> atOwner(int slot, IntFunction<CompletableFuture<Reply>> call) {
+        return follow(shardOf(slot), call, 0);
+    }
+
+    CompletableFuture<Reply> writeHome(String account, Command command) {
+        return atOwner(SlotMap.slotOf(account), shard -> write(shard, command));
+    }
+
+    /** Waits before a further try: not at all for the first two, and then longer each time. */
+    CompletableFuture<Boolean> pause(int tries) {
+        if (tries < 2) return completedFuture(true);
+        CompletableFuture<Boolean> waited = new CompletableFuture<>();
+        port.after(Math.min(MAX_PAUSE_MILLIS, 1L << Math.min(tries - 2, 6)), () -> waited.complete(true));
+        return waited;
+    }
+
+    private CompletableFuture<Reply> follow(int shard, IntFunction<CompletableFuture<Reply>> call, int hops) {
+        return call.apply(shard).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Moved moved)) return completedFuture(reply);
+            if (hops == MAX_HOPS) throw new Unavailable("the slot is moving between shards", false);
+            return pause(hops).thenCompose(_ -> follow(moved.shard(), call, hops + 1));
+        });
+    }
+
+    private Outbox outbox(int shard, ShardPort.Access access) {
+        Integer key = shard * 4 + access.ordinal();
+        Outbox outbox = outboxes.get(key);
+        if (outbox == null) {
+            outbox = new Outbox(shard, access);
+            outboxes.put(key, outbox);
+        }
+        return outbox;
+    }
+
+    private void flush() {
+        filled.forEach(Outbox::send);
+        filled.clear();
+    }
+
+    private void deliver(byte[] frame, List<CompletableFuture<Reply>> waiting) {
+        Decoder in = new Decoder(frame);
+        clock = Math.max(clock, Frames.open(in));
+        for (CompletableFuture<Reply> reply : waiting) {
+            reply.complete(Frames.REPLIES.read(in));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package org.payledger.ledger.gateway;
+
+/** What became of a fact. In each case, that is durable. */
+public enum Delivery {
+    APPLIED,
+    /** Kept for a key that has no payment yet. */
+    PARKED,
+    /** It names no payment, and is listed as an anomaly. */
+    UNKNOWN_PAYMENT
+}

@@ -1,0 +1,190 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * The ledger's operations. A future fails with {@link Unavailable} when the outcome is unknown, and with
+ * {@link Invalid} for a bad cursor or time. Callers check the syntax of ids and that currencies exist. A page's
+ * {@code limit} is at least 1.
+ */
+public final class Gateway {
+    private static final int REGISTERS_SHARD = 0;
+
+    final LedgerRules rules;
+    final Calls calls;
+    final SpanReads spans;
+    final Errands errands;
+
+    private final Ids ids;
+    private final KeyedRequests keyed;
+    private final Snapshots snapshots;
+    private final Statements statements;
+    private final Listings listings;
+
+    /** @param map may be out of date, at a cost in speed */
+    public Gateway(ShardPort port, LedgerRules rules, Supplier<SlotMap> map) {
+        this.rules = rules;
+        ids = new Ids(rules);
+        calls = new Calls(port, map);
+        spans = new SpanReads(calls);
+        errands = new Errands(calls, spans);
+        keyed = new KeyedRequests(calls, errands);
+        snapshots = new Snapshots(calls, spans);
+        statements = new Statements(calls, spans, snapshots);
+        listings = new Listings(calls);
+    }
+
+    public Ids ids() {
+        return ids;
+    }
+
+    public int shards() {
+        return calls.shards();
+    }
+
+    public CompletableFuture<Outcome<AccountDefinition>> createAccount(AccountDefinition definition) {
+        return errands.run(aids -> calls.atOwner(SlotMap.slotOf(definition.id()),
+                shard -> calls.start(shard, new Command.Create(definition, aids))))
+                .thenApply(reply -> reply instanceof Reply.Created(boolean replayed)
+                        ? new Outcome.Applied<>(definition, replayed)
+                        : new Outcome.Refused<>(((Reply.Refused) reply).refusal(), false));
+    }
+
+    /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */
+    public CompletableFuture<Outcome<Recorded>> submit(String key, Order order) {
+        return keyed.submit(key, order);
+    }
+
+    public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {
+        return errands.run(aids -> {
+            Command command = new Command.Notify(payment, fact, aids);
+            return aids.isEmpty() ? calls.start(payment.shard(), command) : calls.write(payment.shard(), command);
+        }).thenApply(KeyedRequests::delivery);
+    }
+
+    public CompletableFuture<Delivery> notifyByKey(String key, Fact fact) {
+        return keyed.notify(key, fact);
+    }
+
+    /** Lists a fact whose payment id does not parse. */
+    public CompletableFuture<Delivery> notifyUnknown(String id, Fact fact) {
+        return calls.start(calls.shardOf(SlotMap.slotOf(id)), new Command.NotifyUnknown(id, fact))
+                .thenApply(KeyedRequests::delivery);
+    }
+
+    public CompletableFuture<Optional<Tracked>> find(TransactionId id) {
+        return calls.read(id.shard(), new Query.Find(id))
+                .thenApply(
+                        reply -> reply instanceof Reply.Found(Tracked found) ? Optional.of(found) : Optional.empty());
+    }
+
+    /** What came of a key, of whatever kind of order; empty if nothing has yet. */
+    public CompletableFuture<Optional<Outcome<Tracked>>> findByKey(String key) {
+        return keyed.find(key);
+    }
+
+    /** A transaction and the later ones about it; empty if there is none. */
+    public CompletableFuture<List<Recorded>> timeline(TransactionId id) {
+        return calls.read(id.shard(), new Query.Timeline(id))
+                .thenApply(reply -> ((Reply.Transactions) reply).transactions());
+    }
+
+    public CompletableFuture<Optional<AccountView>> account(String id) {
+        return spans.account(id);
+    }
+
+    /** Empty if the account did not exist then. */
+    public CompletableFuture<Optional<Balance>> balanceAt(String id, long asOf) {
+        return snapshots.past(asOf).thenCompose(time -> spans.balanceAt(id, time));
+    }
+
+    public CompletableFuture<Snapshot> snapshot() {
+        return snapshots.take();
+    }
+
+    /** Every account's balance. Without a time, the first page takes the present one and the cursor keeps it. */
+    public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, @Nullable String cursor, int limit) {
+        return balances(asOf, 0, 1, cursor, limit);
+    }
+
+    /** One of {@code partitions} disjoint listings that together hold every account. */
+    public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, int partition, int partitions,
+            @Nullable String cursor, int limit) {
+        return Futures.attempt(() -> snapshots.balances(asOf, partition, partitions, cursor, limit));
+    }
+
+    /** The account's entries after {@code from}, up to and including {@code to} or the present, whichever is first. */
+    public CompletableFuture<Optional<Statement>> statement(String id, @Nullable Long from, @Nullable Long to,
+            @Nullable String cursor, int limit) {
+        return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, false));
+    }
+
+    /** The payments on the account's statement, as they are now. A page that is not the last may be short. */
+    public CompletableFuture<Optional<Page<Tracked>>> payments(String id, @Nullable Long from, @Nullable Long to,
+            @Nullable String cursor, int limit) {
+        return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, true)).thenCompose(statement -> {
+            if (statement.isEmpty()) return completedFuture(Optional.empty());
+            Page<Recorded> page = statement.get().page();
+            return Futures.all(page.data(), payment -> find(payment.id()).thenApply(Optional::orElseThrow))
+                    .thenApply(payments -> Optional.of(new Page<>(payments, page.nextCursor())));
+        });
+    }
+
+    /** A shard's transactions later than {@code from}, in order. The cursor is never null; no data means caught up. */
+    public CompletableFuture<Page<Recorded>> feed(int shard, @Nullable Long from, @Nullable String cursor, int limit) {
+        return Futures.attempt(() -> listings.feed(shard, from, cursor, limit));
+    }
+
+    public CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit) {
+        return Futures.attempt(() -> listings.anomalies(open, cursor, limit));
+    }
+
+    public CompletableFuture<Optional<Anomaly.Listed>> closeAnomaly(String id, String note) {
+        return listings.close(id, note);
+    }
+
+    public CompletableFuture<Register> register(String name) {
+        return calls.read(REGISTERS_SHARD, new Query.GetRegister(name))
+                .thenApply(reply -> ((Reply.Value) reply).register());
+    }
+
+    /** Empty if the register has moved on. Since frames are resent, it may have done so from this very value. */
+    public CompletableFuture<Optional<Register>> compareAndSet(String name, long expectedVersion, byte[] value) {
+        return calls.write(REGISTERS_SHARD, new Command.SetRegister(name, expectedVersion, value))
+                .thenApply(reply -> reply instanceof Reply.Value(Register set) ? Optional.of(set) : Optional.empty());
+    }
+
+    public CompletableFuture<ShardStatus> status(int shard) {
+        return calls.read(shard, new Query.Status()).thenApply(reply -> ((Reply.Status) reply).status());
+    }
+
+    /**
+     * Gives a shard the slots from {@code from} up to but not including {@code to}. They are not served while their
+     * accounts pass over, so move few at a time. After a failure, call it again.
+     */
+    public CompletableFuture<Boolean> moveSlots(int from, int to, int target) {
+        return new SlotMover(calls).move(from, to, target);
+    }
+}

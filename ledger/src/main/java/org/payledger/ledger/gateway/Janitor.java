@@ -1,0 +1,127 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * One shard's background work. Its leader calls {@link #run} about once a second, on the gateway's thread. Nothing goes
+ * wrong if several run at once, or none for a while; a chore that fails is simply done on a later run.
+ */
+public final class Janitor {
+    /** Facts that were parked more recently are most likely about to be carried off by their payment. */
+    private static final long SETTLE_MICROS = 2_000_000;
+
+    /** A sweep that goes a page further on each run, and never overlaps itself. */
+    private static final class Chore {
+        final Function<byte[], CompletableFuture<byte[]>> step;
+        byte[] cursor = new byte[0];
+        boolean running;
+
+        Chore(Function<byte[], CompletableFuture<byte[]>> step) {
+            this.step = step;
+        }
+
+        void run() {
+            if (running) return;
+            running = true;
+            step.apply(cursor).whenComplete((next, failure) -> {
+                running = false;
+                if (failure == null) cursor = next;
+            });
+        }
+    }
+
+    private final Gateway gateway;
+    private final Calls calls;
+    private final int shard;
+    private final List<Chore> chores;
+
+    public Janitor(Gateway gateway, int shard) {
+        this.gateway = gateway;
+        calls = gateway.calls;
+        this.shard = shard;
+        chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),
+                new Chore(cursor -> eachName(new Query.Debtors(cursor), this::repay)),
+                new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
+                new Chore(this::deliverParked),
+                new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
+                new Chore(cursor -> finishMove().thenApply(_ -> cursor)));
+    }
+
+    public void run() {
+        chores.forEach(Chore::run);
+    }
+
+    /** One account's unreachable shard must not hold the sweep back from the others. */
+    private CompletableFuture<byte[]> eachName(Query query, Function<String, CompletableFuture<Reply>> action) {
+        return calls.read(shard, query).thenCompose(reply -> {
+            Reply.Names names = (Reply.Names) reply;
+            return Futures.all(names.names(), action).handle((_, _) -> names.cursor());
+        });
+    }
+
+    private CompletableFuture<Reply> repay(String account) {
+        return gateway.errands.run(aids -> calls.writeHome(account, new Command.Repay(account, aids)));
+    }
+
+    private CompletableFuture<Reply> retire(String account) {
+        return gateway.spans.home(account, 0)
+                .thenCompose(
+                        home -> home.orElseThrow().links().stream().filter(link -> link.shard() == shard).findFirst()
+                                .map(link -> calls.write(shard, new Command.Retire(account, link)))
+                                .orElseGet(() -> completedFuture(Reply.ABSENT)))
+                .thenCompose(retired -> retired instanceof Reply.Part part
+                        ? calls.writeHome(account, new Command.Freeze(account, part))
+                                .thenCompose(frozen -> frozen instanceof Reply.Ok
+                                        ? calls.write(shard, new Command.Rest(account, part.epoch()))
+                                        : completedFuture(frozen))
+                        : completedFuture(retired));
+    }
+
+    private CompletableFuture<byte[]> deliverParked(byte[] cursor) {
+        return calls.read(shard, new Query.ParkedKeys(cursor)).thenCompose(reply -> {
+            Reply.Parcels page = (Reply.Parcels) reply;
+            return Futures.all(page.parcels(), parcel -> deliver((Parcel.OfParked) parcel))
+                    .handle((_, _) -> page.cursor());
+        });
+    }
+
+    private CompletableFuture<List<Reply>> deliver(Parcel.OfParked parcel) {
+        Parked parked = parcel.parked();
+        long age = calls.clock() - parked.since();
+        return Futures.all(age < SETTLE_MICROS ? List.of() : parked.facts(),
+                fact -> gateway.notifyByKey(parked.key(), fact).thenCompose(delivery -> {
+                    boolean waiting = delivery == Delivery.PARKED;
+                    return waiting && age <= gateway.rules.windowMicros()
+                            ? completedFuture(Reply.OK)
+                            : calls.write(shard, new Command.Unpark(parcel.key(), List.of(fact), waiting));
+                }));
+    }
+
+    /** Goes on until it has caught up, or is within a page of that. */
+    private CompletableFuture<Boolean> flagOverdue() {
+        return Futures.loop(0L, before -> calls.read(shard, new Query.Overdue())
+                .thenCompose(reply -> reply instanceof Reply.Overdue(List<Long> positions, long upTo)
+                        ? calls.write(shard, new Command.FlagOverdue(positions, upTo))
+                                .thenApply(
+                                        _ -> upTo - before >= Query.Overdue.PAGE ? Optional.of(upTo) : Optional.empty())
+                        : completedFuture(Optional.empty())));
+    }
+
+    /** Slots are not served between the two halves of a move, so one whose driver has died must be finished. */
+    private CompletableFuture<Boolean> finishMove() {
+        return calls.read(shard, new Query.Leaving()).thenCompose(reply -> reply instanceof Reply.Moving(Move move)
+                ? new SlotMover(calls).finish(move)
+                : completedFuture(true));
+    }
+}

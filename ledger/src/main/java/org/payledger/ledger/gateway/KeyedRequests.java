@@ -1,0 +1,128 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.security.MessageDigest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** Whatever goes by idempotency key: first to the key's shard, then to the shard that its claim names. */
+final class KeyedRequests {
+    private static final Codec<Order> ORDERS = Codec.of(Order.class);
+
+    private final Calls calls;
+    private final Errands errands;
+    private final MessageDigest sha256 = Hashes.sha256();
+
+    KeyedRequests(Calls calls, Errands errands) {
+        this.calls = calls;
+        this.errands = errands;
+    }
+
+    CompletableFuture<Outcome<Recorded>> submit(String text, Order order) {
+        KeyHash key = KeyHash.of(sha256, text);
+        Digest fingerprint = Digest.of(sha256, ORDERS.encode(order));
+        int executor = executor(order);
+        return calls.atOwner(key.slot(),
+                shard -> calls.start(shard,
+                        new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null)))
+                .thenCompose(reply -> reply instanceof Reply.Claimed claim
+                        ? execute(key, claim, order)
+                        : completedFuture(reply))
+                .thenApply(reply -> switch (reply) {
+                    case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
+                    case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
+                    default -> throw expiring();
+                });
+    }
+
+    CompletableFuture<Optional<Outcome<Tracked>>> find(String text) {
+        KeyHash key = KeyHash.of(sha256, text);
+        return calls.atOwner(key.slot(), shard -> calls.read(shard, new Query.FindKey(key, 0)))
+                .thenCompose(reply -> reply instanceof Reply.Claimed claim
+                        ? calls.read(claim.shard(), new Query.FindKey(key, claim.time()))
+                        : completedFuture(reply))
+                .thenApply(reply -> switch (reply) {
+                    case Reply.Found(Tracked tracked) -> Optional.of(new Outcome.Applied<>(tracked, true));
+                    case Reply.Refused refused -> Optional.of(new Outcome.Refused<>(refused.refusal(), true));
+                    default -> Optional.empty();
+                });
+    }
+
+    CompletableFuture<Delivery> notify(String key, Fact fact) {
+        int slot = KeyHash.of(sha256, key).slot();
+        return calls.atOwner(slot, shard -> calls.start(shard, new Command.NotifyKey(key, 0, fact, List.of())))
+                .thenCompose(reply -> reply instanceof Reply.Claimed claim
+                        ? errands.run(aids -> calls.write(claim.shard(),
+                                new Command.NotifyKey(key, claim.time(), fact, aids)))
+                        : completedFuture(reply))
+                .thenApply(KeyedRequests::delivery);
+    }
+
+    static Delivery delivery(Reply reply) {
+        return switch (reply) {
+            case Reply.Ok _ -> Delivery.APPLIED;
+            case Reply.Kept _ -> Delivery.PARKED;
+            case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
+            default -> throw expiring();
+        };
+    }
+
+    private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order) {
+        CompletableFuture<Reply> result = errands
+                .run(aids -> calls.write(claim.shard(),
+                        new Command.Execute(key, claim.time(), order, claim.early(), aids)));
+        if (!claim.early().isEmpty()) {
+            // Only tidying: if this is lost, the janitor delivers the facts again.
+            result.thenAccept(reply -> {
+                if (reply instanceof Reply.Posted posted && posted.recorded().cause() instanceof Cause.Payment) {
+                    calls.write(calls.shardOf(key.slot()), new Command.Unpark(key, claim.early(), false));
+                }
+            });
+        }
+        return result;
+    }
+
+    /** Any shard would be correct. The payer's home is the one that needs no other's help. */
+    private int executor(Order order) {
+        return switch (order) {
+            case Order.Payment payment -> homeOf(payment.customer());
+            case Order.Transfer transfer ->
+                homeOf(Accounts.isFunding(transfer.from()) ? transfer.to() : transfer.from());
+            case Order.Legs(List<Leg> legs, _) -> homeOf(legs.stream().filter(leg -> !Accounts.isFunding(leg.account()))
+                    .min(Comparator.comparingLong(Leg::amount)).orElse(legs.getFirst()).account());
+            case Order.Hold hold -> homeOf(hold.customer());
+            case Order.Capture capture -> capture.hold().shard();
+            case Order.Release release -> release.hold().shard();
+            case Order.Refund refund -> refund.payment().shard();
+            case Order.Reversal reversal -> reversal.transaction().shard();
+        };
+    }
+
+    private int homeOf(String account) {
+        return calls.shardOf(SlotMap.slotOf(account));
+    }
+
+    private static Unavailable expiring() {
+        return new Unavailable("the key is at the end of its retention", false);
+    }
+}

@@ -1,0 +1,109 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Total;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** The ledger as of a time T: each shard's records up to T, read once that shard's clock has reached T. */
+final class Snapshots {
+    /** Where a listing of balances goes on. */
+    private record Cursor(long asOf, int slot, String id, int endSlot) {}
+
+    private final Calls calls;
+    private final SpanReads spans;
+
+    Snapshots(Calls calls, SpanReads spans) {
+        this.calls = calls;
+        this.spans = spans;
+    }
+
+    CompletableFuture<Snapshot> take() {
+        return now().thenCompose(asOf -> tickAll().thenApply(statuses -> {
+            Map<String, BigInteger> totals = new TreeMap<>();
+            for (ShardStatus status : statuses) {
+                status.totals().forEach(total -> totals.merge(total.currency(), total.net(), BigInteger::add));
+            }
+            return new Snapshot(asOf,
+                    totals.entrySet().stream().map(total -> new Total(total.getKey(), total.getValue())).toList());
+        }));
+    }
+
+    /** Fails unless some shard has reached the time, so that no caller can push the ledger's clock ahead. */
+    CompletableFuture<Long> past(long time) {
+        long asOf = Math.max(time, 1);
+        if (asOf <= calls.clock()) return completedFuture(asOf);
+        return tickAll().thenApply(_ -> {
+            if (asOf > calls.clock()) throw new Invalid("as_of is in the future");
+            return asOf;
+        });
+    }
+
+    /** Lists the accounts whose slots lie in one of {@code partitions} equal ranges. */
+    CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, int partition, int partitions,
+            @Nullable String cursor,
+            int limit) {
+        if (cursor == null) {
+            return (asOf == null ? now() : past(asOf)).thenCompose(time -> fill(
+                    new Cursor(time, bound(partition, partitions), "", bound(partition + 1, partitions)), limit,
+                    List.of()));
+        }
+        Cursor from = Cursors.parse(Cursor.class, cursor);
+        Cursors.check(from.asOf > 0 && from.slot >= 0 && from.slot < from.endSlot && from.endSlot <= SlotMap.SLOTS
+                && (asOf == null || asOf == from.asOf));
+        return past(from.asOf).thenCompose(_ -> fill(from, limit, List.of()));
+    }
+
+    private CompletableFuture<Page<Balance>> fill(Cursor from, int limit, List<Balance> before) {
+        if (from.slot >= from.endSlot) return completedFuture(new Page<>(before, null));
+        if (before.size() == limit) return completedFuture(new Page<>(before, Cursors.format(Cursor.class, from)));
+        Query query = new Query.Homes(from.slot, from.id, from.endSlot, from.asOf, limit - before.size());
+        return calls.atOwner(from.slot, shard -> calls.read(shard, query)).thenCompose(reply -> {
+            Reply.Homes homes = (Reply.Homes) reply;
+            return Futures.all(homes.homes(), home -> spans.balanceAt(home, from.asOf)
+                    .thenApply(balance -> new Balance(home.id(), home.currency(), balance)))
+                    .thenCompose(found -> fill(new Cursor(from.asOf, homes.nextSlot(), homes.nextId(), from.endSlot),
+                            limit, Stream.concat(before.stream(), found.stream()).toList()));
+        });
+    }
+
+    /** The highest clock of all shards, which is not below the time of anything acknowledged. */
+    private CompletableFuture<Long> now() {
+        return everyShard(0, calls.shards(), shard -> calls.read(shard, new Query.Status()))
+                .thenCompose(_ -> past(calls.clock()));
+    }
+
+    private CompletableFuture<List<ShardStatus>> tickAll() {
+        return everyShard(0, calls.shards(), shard -> calls.write(shard, new Command.Tick()));
+    }
+
+    /** Asks for each shard's status, including shards that are newer than this gateway's map. */
+    private CompletableFuture<List<ShardStatus>> everyShard(int from, int to,
+            Function<Integer, CompletableFuture<Reply>> call) {
+        return Futures.all(IntStream.range(from, to).boxed().toList(),
+                shard -> call.apply(shard).thenApply(reply -> ((Reply.Status) reply).status())).thenCompose(first -> {
+                    int known = first.stream().mapToInt(ShardStatus::shardsKnown).max().orElse(0);
+                    return known <= to
+                            ? completedFuture(first)
+                            : everyShard(to, known, call)
+                                    .thenApply(rest -> Stream.concat(first.stream(), rest.stream()).toList());
+                });
+    }
+
+    private static int bound(int partition, int partitions) {
+        return (int) ((long) partition * SlotMap.SLOTS / partitions);
+    }
+}

@@ -1,0 +1,109 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Sums;
+
+/** Reads an account by reading its home, and then each part that the home names and has not frozen. */
+final class SpanReads {
+    private static final int MAX_READS = 3;
+
+    private final Calls calls;
+
+    SpanReads(Calls calls) {
+        this.calls = calls;
+    }
+
+    CompletableFuture<Optional<AccountView>> account(String id) {
+        return account(id, 1);
+    }
+
+    /** Reads a built-in account that has never been used as an empty one. */
+    CompletableFuture<Optional<SpanView>> read(String id) {
+        return home(id, 0).thenCompose(home -> home.isEmpty()
+                ? completedFuture(Optional.empty())
+                : visit(home.get(), link -> calls.read(link.shard(), new Query.PartOf(id))).thenApply(Optional::of));
+    }
+
+    /** Calls each active part, and takes the home's word for the others. */
+    CompletableFuture<SpanView> visit(HomeView home, Function<Link, CompletableFuture<Reply>> call) {
+        return Futures.all(home.links(), link -> {
+            Link.Frozen frozen = link.frozen();
+            if (frozen != null)
+                return completedFuture(new SpanView.Visited(link, frozen.sums(), link.counters().mirrored()));
+            return call.apply(link).thenApply(reply -> {
+                Reply.Part part = (Reply.Part) reply;
+                return new SpanView.Visited(link, part.sums(), part.counters());
+            });
+        }).thenApply(parts -> new SpanView(home, parts));
+    }
+
+    /** With {@code asOf} 0, the home as it is now. */
+    CompletableFuture<Optional<HomeView>> home(String id, long asOf) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.HomeOf(id, asOf)))
+                .thenCompose(reply -> reply instanceof Reply.OneHome(HomeView view)
+                        ? completedFuture(Optional.of(view))
+                        : unused(id, asOf));
+    }
+
+    /** @param home as of the same time */
+    CompletableFuture<BigInteger> balanceAt(HomeView home, long asOf) {
+        return Futures.all(home.links(), link -> {
+            Link.Frozen frozen = link.frozen();
+            return frozen != null && frozen.time() <= asOf
+                    ? completedFuture(frozen.sums().balance())
+                    : calls.read(link.shard(), new Query.BalanceAt(home.id(), asOf))
+                            .thenApply(reply -> ((Reply.Amount) reply).amount());
+        }).thenApply(parts -> parts.stream().reduce(home.balance(), BigInteger::add));
+    }
+
+    CompletableFuture<Optional<Balance>> balanceAt(String id, long asOf) {
+        return home(id, asOf).thenCompose(home -> home.isEmpty()
+                ? completedFuture(Optional.empty())
+                : balanceAt(home.get(), asOf)
+                        .thenApply(sum -> Optional.of(new Balance(id, home.get().currency(), sum))));
+    }
+
+    private CompletableFuture<Optional<AccountView>> account(String id, int reads) {
+        return read(id).thenCompose(span -> {
+            if (span.isEmpty() || span.get().coherent()) return completedFuture(span.map(SpanView::view));
+            if (reads < MAX_READS) return account(id, reads + 1);
+            // The sum could hold a debit without the credit that paid for it, which no single instant can.
+            AccountView seen = span.get().view();
+            return balanceAt(id, calls.clock()).thenApply(instant -> Optional.of(new AccountView(seen.definition(),
+                    instant.orElseThrow().balance(), seen.held(), seen.owed(), seen.subAccounts())));
+        });
+    }
+
+    private CompletableFuture<Optional<HomeView>> unused(String id, long asOf) {
+        if (Accounts.isOwed(id)) {
+            String debtor = Accounts.debtorOf(id);
+            return Accounts.isOwed(debtor)
+                    ? completedFuture(Optional.empty())
+                    : home(debtor, asOf).thenApply(home -> home.map(of -> empty(id, AccountKind.OWED, of.currency())));
+        }
+        return completedFuture(
+                Optional.ofNullable(Accounts.builtIn(id))
+                        .map(builtIn -> empty(id, builtIn.kind(), builtIn.currency())));
+    }
+
+    private HomeView empty(String id, AccountKind kind, String currency) {
+        return new HomeView(calls.shardOf(SlotMap.slotOf(id)), id, kind, currency,
+                new Home(0, 0, 0, BigInteger.ZERO, BigInteger.ZERO), Sums.ZERO, Counters.ZERO, List.of(),
+                BigInteger.ZERO);
+    }
+}

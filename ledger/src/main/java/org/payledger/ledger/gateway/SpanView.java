@@ -1,0 +1,55 @@
+package org.payledger.ledger.gateway;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Sums;
+
+/** An account's home and then each of its other parts, read at different instants. */
+record SpanView(HomeView home, List<Visited> parts) {
+    record Visited(Link link, Sums sums, Counters counters) {}
+
+    Sums sums() {
+        Sums sums = home.sums();
+        for (Visited part : parts) {
+            sums = sums.plus(part.sums);
+        }
+        return sums;
+    }
+
+    /** All that has ever added to what the account can spend. It only grows. */
+    BigInteger inflow() {
+        Sums sums = sums();
+        return sums.credits().add(sums.released()).add(home.home().repaid())
+                .add(BigInteger.valueOf(home.home().creditLimit()));
+    }
+
+    /** All that has ever taken from what the account can spend. It only grows. */
+    BigInteger outflow() {
+        Sums sums = sums();
+        return sums.debits().add(sums.reserved()).add(home.home().borrowed());
+    }
+
+    /** Whether no part may have spent rights that the home gave only after it was read. */
+    boolean coherent() {
+        for (Visited part : parts) {
+            Counters link = part.link.counters();
+            if (part.counters.era() != link.era() || part.counters.received().compareTo(link.given()) > 0) return false;
+        }
+        return true;
+    }
+
+    AccountView view() {
+        List<AccountView.Part> views = new ArrayList<>(parts.size() + 1);
+        views.add(new AccountView.Part(home.shard(), home.sums().balance(),
+                home.sums().rights(home.counters()).add(BigInteger.valueOf(home.home().creditLimit()))));
+        for (Visited part : parts) {
+            views.add(new AccountView.Part(part.link.shard(), part.sums.balance(), part.sums.rights(part.counters)));
+        }
+        Sums sums = sums();
+        return new AccountView(home.definition(), sums.balance(), sums.held(), home.home().debt(), views);
+    }
+}

@@ -1,0 +1,119 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** An account's entries from all of its parts, merged by time, shard and position. */
+final class Statements {
+    private static final Comparator<Recorded> ORDER = Comparator.comparingLong(Recorded::time)
+            .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
+    /** A filtered page ends early after this many rounds, so that its cost is bounded. */
+    private static final int MAX_FILTERED_ROUNDS = 16;
+
+    /** The range's end and balances, and the last entry that has been looked at. */
+    private record Cursor(String account, long asOf, BigInteger opening, BigInteger closing, long time, int shard,
+            long position) {
+        Cursor after(Recorded last) {
+            return new Cursor(account, asOf, opening, closing, last.time(), last.shard(), last.position());
+        }
+    }
+
+    private record Request(int limit, boolean paymentsOnly) {}
+
+    private final Calls calls;
+    private final SpanReads spans;
+    private final Snapshots snapshots;
+
+    Statements(Calls calls, SpanReads spans, Snapshots snapshots) {
+        this.calls = calls;
+        this.spans = spans;
+        this.snapshots = snapshots;
+    }
+
+    CompletableFuture<Optional<Statement>> page(String id, @Nullable Long from, @Nullable Long to,
+            @Nullable String cursor, int limit, boolean paymentsOnly) {
+        Request request = new Request(limit, paymentsOnly);
+        if (cursor != null) {
+            Cursor resumed = Cursors.parse(Cursor.class, cursor);
+            Cursors.check(resumed.account.equals(id) && resumed.asOf > 0 && resumed.time >= 0 && resumed.position >= 0);
+            return snapshots.past(resumed.asOf).thenCompose(_ -> page(resumed, request));
+        }
+        if (from != null && to != null && from > to) throw new Invalid("from is later than to");
+        // Reading the span brings the clock past every acknowledged entry of the account.
+        return spans.read(id).thenCompose(span -> {
+            if (span.isEmpty()) return completedFuture(Optional.empty());
+            long asOf = Math.max(1, to == null ? calls.clock() : Math.min(to, calls.clock()));
+            long after = from == null ? 0 : Math.clamp(from, 0, asOf);
+            return snapshots.past(asOf).thenCompose(_ -> balance(id, after).thenCombine(balance(id, asOf),
+                    (opening, closing) -> new Cursor(id, asOf, opening, closing, after, Integer.MAX_VALUE, 0)))
+                    .thenCompose(start -> page(start, request));
+        });
+    }
+
+    private CompletableFuture<BigInteger> balance(String id, long asOf) {
+        return asOf == 0
+                ? completedFuture(BigInteger.ZERO)
+                : spans.balanceAt(id, asOf).thenApply(balance -> balance.map(Balance::balance).orElse(BigInteger.ZERO));
+    }
+
+    private CompletableFuture<Optional<Statement>> page(Cursor from, Request request) {
+        return spans.home(from.account, from.asOf).thenCompose(home -> {
+            List<Integer> shards = new ArrayList<>();
+            home.ifPresent(view -> {
+                shards.add(view.shard());
+                view.links().stream().filter(link -> link.frozen() == null || link.frozen().time() >= from.time)
+                        .forEach(link -> shards.add(link.shard()));
+            });
+            return fill(from, shards, request, new ArrayList<>(), 1);
+        }).thenApply(page -> Optional.of(new Statement(from.asOf, from.opening, from.closing, page)));
+    }
+
+    /**
+     * Asks each part for twice its share of the page, takes what comes before the first point where a part may have
+     * more, and repeats. It looks one entry beyond the page, to tell whether this is the last.
+     */
+    private CompletableFuture<Page<Recorded>> fill(Cursor from, List<Integer> shards, Request request,
+            List<Recorded> page, int round) {
+        int lacking = request.limit + 1 - (request.paymentsOnly ? 0 : page.size());
+        int each = Math.min(lacking, 2 * round * lacking / Math.max(1, shards.size()) + 1);
+        return Futures.all(shards, shard -> calls.read(shard, new Query.Entries(from.account, from.time,
+                shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0, from.asOf, each))
+                .thenApply(reply -> ((Reply.Transactions) reply).transactions())).thenCompose(parts -> {
+                    Optional<Recorded> horizon = parts.stream().filter(part -> part.size() == each).map(List::getLast)
+                            .min(ORDER);
+                    List<Recorded> merged = parts.stream().flatMap(List::stream)
+                            .filter(next -> horizon.isEmpty() || ORDER.compare(next, horizon.get()) <= 0).sorted(ORDER)
+                            .toList();
+                    Cursor at = from;
+                    for (Recorded next : merged) {
+                        if (!request.paymentsOnly || next.cause() instanceof Cause.Payment) {
+                            if (page.size() == request.limit) return more(page, at);
+                            page.add(next);
+                        }
+                        at = at.after(next);
+                    }
+                    if (horizon.isEmpty()) return completedFuture(new Page<>(page, null));
+                    if (request.paymentsOnly && round == MAX_FILTERED_ROUNDS) return more(page, at);
+                    Recorded last = horizon.get();
+                    List<Integer> unfinished = parts.stream()
+                            .filter(part -> !part.isEmpty() && ORDER.compare(part.getLast(), last) >= 0)
+                            .map(part -> part.getLast().shard()).toList();
+                    return fill(at, unfinished, request, page, round + 1);
+                });
+    }
+
+    private static CompletableFuture<Page<Recorded>> more(List<Recorded> page, Cursor at) {
+        return completedFuture(new Page<>(page, Cursors.format(Cursor.class, at)));
+    }
+}

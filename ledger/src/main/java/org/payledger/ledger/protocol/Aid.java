@@ -1,0 +1,30 @@
+package org.payledger.ledger.protocol;
+
+import java.math.BigInteger;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.AccountKind;
+
+/** Something that a gateway learned from one shard and brings to another, along with a command. */
+public sealed interface Aid {
+    String account();
+
+    /** The home allows this shard to post to the account. */
+    @Tag(1)
+    record Opening(String account, AccountKind kind, String currency, int era, long epoch) implements Aid {}
+
+    /** The home says that there is no such account. */
+    @Tag(2)
+    record Unknown(String account) implements Aid {}
+
+    /** A part's counters, for its home. */
+    @Tag(3)
+    record Yield(String account, int shard, Counters counters) implements Aid {}
+
+    /** The home's counters, for a part. Unless the debit is forced, it also says that the account had no debt. */
+    @Tag(4)
+    record Grant(String account, Counters counters) implements Aid {}
+
+    /** At some instant during this request, the whole account could spend no more than this. */
+    @Tag(5)
+    record Bound(String account, BigInteger atMost) implements Aid {}
+}

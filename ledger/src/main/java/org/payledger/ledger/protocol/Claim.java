@@ -1,0 +1,6 @@
+package org.payledger.ledger.protocol;
+
+import org.payledger.ledger.model.Digest;
+
+/** A key's one body and the one shard that may execute it. It never changes. */
+public record Claim(Digest fingerprint, int shard, long time) {}

@@ -1,0 +1,102 @@
+package org.payledger.ledger.protocol;
+
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.TransactionId;
+
+/** A change to one shard, made through its log. Each is safe to apply again, at any later time. */
+public sealed interface Command {
+    /** Step 1, on the key's shard. With an order, it also tries step 2 if the claim names this shard. */
+    @Tag(1)
+    record ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order) implements Command {}
+
+    /** Step 2, on the shard that the claim names. {@code early} are the facts that were parked under the key. */
+    @Tag(2)
+    record Execute(KeyHash key, long claimTime, Order order, List<Fact> early, List<Aid> aids) implements Command {}
+
+    @Tag(3)
+    record Create(AccountDefinition definition, List<Aid> aids) implements Command {}
+
+    @Tag(4)
+    record Notify(TransactionId payment, Fact fact, List<Aid> aids) implements Command {}
+
+    /** A fact that names a key: first to the key's shard, with claim time 0, then to the shard that its claim names. */
+    @Tag(5)
+    record NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) implements Command {}
+
+    /** Lists a fact whose payment id this ledger never issued. */
+    @Tag(6)
+    record NotifyUnknown(String id, Fact fact) implements Command {}
+
+    /** Forgets parked facts: they have been dealt with, or else are listed as unmatched. */
+    @Tag(7)
+    record Unpark(KeyHash key, List<Fact> facts, boolean unmatched) implements Command {}
+
+    /** To a home: adds a shard to the span. */
+    @Tag(8)
+    record Join(String account, int shard) implements Command {}
+
+    /** To a part: takes in the home's counters, then gives up to {@code wanted} of its rights. */
+    @Tag(9)
+    record Gather(String account, Counters home, BigInteger wanted) implements Command {}
+
+    /** To a home: gives rights to a part. */
+    @Tag(10)
+    record Ask(int shard, Need need, List<Aid> aids) implements Command {}
+
+    /** To a home: repays what the account can of its debt. */
+    @Tag(11)
+    record Repay(String account, List<Aid> aids) implements Command {}
+
+    /** To an idle part: stops posting and gives up all rights. */
+    @Tag(12)
+    record Retire(String account, Link link) implements Command {}
+
+    /** To a home: keeps a retired part's final sums. */
+    @Tag(13)
+    record Freeze(String account, Reply.Part part) implements Command {}
+
+    /** To a retired part: the home has frozen it, so nothing is left to do. */
+    @Tag(14)
+    record Rest(String account, long epoch) implements Command {}
+
+    /** Moves the clock, and expires holds. */
+    @Tag(15)
+    record Tick() implements Command {}
+
+    /** Lists these payments if they are still pending, and notes that all up to a position have been looked at. */
+    @Tag(16)
+    record FlagOverdue(List<Long> positions, long upTo) implements Command {}
+
+    @Tag(17)
+    record CloseAnomaly(Digest digest, String note) implements Command {}
+
+    @Tag(18)
+    record SetRegister(String name, long expectedVersion, byte[] value) implements Command {}
+
+    /** To a source: starts a move, unless one is under way. */
+    @Tag(19)
+    record BeginMove(int from, int to, int target) implements Command {}
+
+    /** To a source: stops serving the slots, and packs the next homes and parked facts after a cursor. */
+    @Tag(20)
+    record Pack(Move move, byte[] cursor) implements Command {}
+
+    @Tag(21)
+    record Unpack(Move move, List<Parcel> parcels) implements Command {}
+
+    /** To a target: everything has arrived, so it starts serving the slots. */
+    @Tag(22)
+    record Own(Move move) implements Command {}
+
+    /** To a source whose target owns the slots: throws away some of what it packed. The last call ends the move. */
+    @Tag(23)
+    record EndMove(Move move) implements Command {}
+}

@@ -1,0 +1,38 @@
+package org.payledger.ledger.protocol;
+
+import java.nio.ByteBuffer;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.MalformedException;
+
+/**
+ * A frame is a version byte, the sender's clock, and then messages until the end. The clock is what makes causes
+ * precede their effects across shards.
+ */
+public final class Frames {
+    public static final Codec<Command> COMMANDS = Codec.of(Command.class);
+    public static final Codec<Query> QUERIES = Codec.of(Query.class);
+    public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
+
+    private static final int VERSION = 1;
+
+    private Frames() {}
+
+    public static void start(Encoder out) {
+        out.writeByte(VERSION);
+        out.writeFixed(0);
+    }
+
+    /** Takes the frame from the encoder and stamps it. */
+    public static byte[] finish(Encoder out, long clock) {
+        return ByteBuffer.wrap(out.take()).putLong(1, clock).array();
+    }
+
+    /** Reads a frame's header and returns its sender's clock. */
+    public static long open(Decoder in) {
+        int version = in.readByte();
+        if (version != VERSION) throw new MalformedException("frame version " + version + " is not " + VERSION);
+        return in.readFixed();
+    }
+}

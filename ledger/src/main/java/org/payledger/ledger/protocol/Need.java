@@ -1,0 +1,16 @@
+package org.payledger.ledger.protocol;
+
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A debit that its shard can neither make nor refuse alone.
+ *
+ * @param missing the debit, and any debt that must be repaid first, less the part's rights; it may be negative, since
+ *        a part that is not the home must still ask whether there is debt
+ * @param forced whether the money has already moved, so that the account must borrow what it lacks
+ * @param counters the part's
+ * @param home present if the shard is the account's home
+ */
+public record Need(String account, long debit, BigInteger missing, boolean forced, Counters counters,
+        @Nullable HomeView home) {}

@@ -1,0 +1,19 @@
+package org.payledger.ledger.protocol;
+
+import java.util.List;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.KeyHash;
+
+/** Something that belongs to a moving slot. */
+public sealed interface Parcel {
+    @Tag(1)
+    record OfClaim(KeyHash key, Claim claim) implements Parcel {}
+
+    @Tag(2)
+    record OfParked(KeyHash key, Parked parked) implements Parcel {}
+
+    /** An account's home. Its links include one to the old home, which keeps its entries. */
+    @Tag(3)
+    record OfHome(String id, AccountKind kind, String currency, Home home, List<Link> links) implements Parcel {}
+}

@@ -1,0 +1,7 @@
+package org.payledger.ledger.protocol;
+
+import java.util.List;
+import org.payledger.ledger.model.Fact;
+
+/** Facts that name a key which has no payment yet. */
+public record Parked(String key, long since, List<Fact> facts) {}

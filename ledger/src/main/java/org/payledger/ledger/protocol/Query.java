@@ -1,0 +1,91 @@
+package org.payledger.ledger.protocol;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.TransactionId;
+
+/** A question to one shard's leader. A cursor is empty at first, and afterwards what the last reply gave. */
+public sealed interface Query {
+    /** The shard answers only once its clock has reached this time, after which the answer cannot change. */
+    default long asOf() {
+        return 0;
+    }
+
+    /** Whether the reply can be long, so that the query should have a frame to itself. */
+    default boolean bulky() {
+        return switch (this) {
+            case Homes _,Entries _,Records _,Anomalies _,Claims _,Packed _ -> true;
+            default -> false;
+        };
+    }
+
+    /** With {@code asOf} 0, the account as it is now. */
+    @Tag(1)
+    record HomeOf(String account, long asOf) implements Query {}
+
+    @Tag(2)
+    record PartOf(String account) implements Query {}
+
+    @Tag(3)
+    record BalanceAt(String account, long asOf) implements Query {}
+
+    /** Accounts in order of slot and id, from the given ones to the end of this shard's range or {@code endSlot}. */
+    @Tag(4)
+    record Homes(int slot, String id, int endSlot, long asOf, int limit) implements Query {}
+
+    /** A part's transactions that follow a time and position, oldest first. */
+    @Tag(5)
+    record Entries(String account, long afterTime, long afterPosition, long asOf, int limit) implements Query {}
+
+    /** The transactions that follow both a position and a time. */
+    @Tag(6)
+    record Records(long afterPosition, long afterTime, int limit) implements Query {}
+
+    @Tag(7)
+    record Find(TransactionId id) implements Query {}
+
+    @Tag(8)
+    record Timeline(TransactionId id) implements Query {}
+
+    /** What came of a key: asked like {@link Command.NotifyKey}. */
+    @Tag(9)
+    record FindKey(KeyHash key, long claimTime) implements Query {}
+
+    @Tag(10)
+    record Status() implements Query {}
+
+    @Tag(11)
+    record Anomalies(boolean open, @Nullable Digest after, int limit) implements Query {}
+
+    @Tag(12)
+    record GetRegister(String name) implements Query {}
+
+    @Tag(13)
+    record Debtors(byte[] cursor) implements Query {}
+
+    @Tag(14)
+    record IdleParts(byte[] cursor) implements Query {}
+
+    @Tag(15)
+    record ParkedKeys(byte[] cursor) implements Query {}
+
+    @Tag(16)
+    record Overdue() implements Query {
+        /** How many records one query looks through. */
+        public static final int PAGE = 2000;
+    }
+
+    /** The claims of moving slots, while the source still serves them. */
+    @Tag(17)
+    record Claims(Move move, byte[] cursor) implements Query {}
+
+    /** What the source has packed, and the claims made since the move began. */
+    @Tag(18)
+    record Packed(Move move, byte[] cursor) implements Query {}
+
+    /** The move that this shard is the source of. */
+    @Tag(19)
+    record Leaving() implements Query {}
+}

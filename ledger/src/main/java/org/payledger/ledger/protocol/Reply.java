@@ -1,0 +1,121 @@
+package org.payledger.ledger.protocol;
+
+import java.math.BigInteger;
+import java.util.List;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.Tracked;
+
+/** A shard's answer to a command or query. A returned cursor is empty when there is no more. */
+public sealed interface Reply {
+    Reply OK = new Ok();
+    Reply ABSENT = new Absent();
+    Reply LATER = new Later();
+
+    @Tag(1)
+    record Ok() implements Reply {}
+
+    @Tag(2)
+    record Absent() implements Reply {}
+
+    /** Nothing was decided: try again shortly. */
+    @Tag(3)
+    record Later() implements Reply {}
+
+    /** The slot is not served here, and was last known to be on that shard. */
+    @Tag(4)
+    record Moved(int shard) implements Reply {}
+
+    /** The shard's clock has not reached the query's time. */
+    @Tag(5)
+    record Behind() implements Reply {}
+
+    @Tag(6)
+    record Claimed(int shard, long time, List<Fact> early) implements Reply {}
+
+    /** The claim is so old that this shard may have forgotten its result. */
+    @Tag(7)
+    record Forgotten() implements Reply {}
+
+    @Tag(8)
+    record Posted(Recorded recorded, boolean replayed) implements Reply {}
+
+    @Tag(9)
+    record Refused(Refusal refusal, boolean replayed) implements Reply {
+        public static Refused of(Refusal.Reason reason) {
+            return new Refused(Refusal.of(reason), false);
+        }
+
+        public static Refused of(Refusal.Reason reason, String account) {
+            return new Refused(new Refusal(reason, account), false);
+        }
+    }
+
+    @Tag(10)
+    record Created(boolean replayed) implements Reply {}
+
+    /** The shard may not post to these accounts yet. */
+    @Tag(11)
+    record Unopened(int shard, List<String> accounts) implements Reply {}
+
+    /** The shard lacks rights. */
+    @Tag(12)
+    record Lacking(int shard, List<Need> needs) implements Reply {}
+
+    @Tag(13)
+    record Aided(Aid aid) implements Reply {}
+
+    /** The fact is durable, and waits for its payment. */
+    @Tag(14)
+    record Kept() implements Reply {}
+
+    /** A part of an account. A part that has become the home shows counters of era -1. */
+    @Tag(15)
+    record Part(int shard, Sums sums, Counters counters, long epoch, long lastTime) implements Reply {}
+
+    /** The accounts, and the slot and id to go on from. */
+    @Tag(16)
+    record Homes(List<HomeView> homes, int nextSlot, String nextId) implements Reply {}
+
+    @Tag(17)
+    record OneHome(HomeView view) implements Reply {}
+
+    @Tag(18)
+    record Amount(BigInteger amount) implements Reply {}
+
+    @Tag(19)
+    record Transactions(List<Recorded> transactions) implements Reply {}
+
+    @Tag(20)
+    record Found(Tracked tracked) implements Reply {}
+
+    @Tag(21)
+    record Status(ShardStatus status) implements Reply {}
+
+    @Tag(22)
+    record Anomalies(List<Anomaly.Listed> anomalies) implements Reply {}
+
+    @Tag(23)
+    record Value(Register register) implements Reply {}
+
+    @Tag(24)
+    record Names(List<String> names, byte[] cursor) implements Reply {}
+
+    @Tag(25)
+    record Parcels(List<Parcel> parcels, byte[] cursor) implements Reply {}
+
+    @Tag(26)
+    record Overdue(List<Long> positions, long upTo) implements Reply {}
+
+    @Tag(27)
+    record Moving(Move move) implements Reply {}
+
+    /** Ask again with this cursor. */
+    @Tag(28)
+    record More(byte[] cursor) implements Reply {}
+}

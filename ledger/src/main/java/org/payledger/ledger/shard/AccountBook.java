@@ -1,0 +1,142 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Loads this shard's parts of accounts, and stores each once per log entry, however often it was posted to. */
+final class AccountBook {
+    final Rows<AccountRow> rows;
+
+    private final Rows<AccountRow.Span> spans;
+    private final Header header;
+    private final Territory territory;
+    private final Map<String, Account> loaded = new LinkedHashMap<>();
+
+    AccountBook(Store store, Header header, Territory territory) {
+        rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
+        spans = new Rows<>(store, Table.SPANS, AccountRow.Span.class);
+        this.header = header;
+        this.territory = territory;
+    }
+
+    @Nullable
+    Account find(String id) {
+        Account account = loaded.get(id);
+        if (account != null) return account;
+        byte[] key = RowKeys.account(id);
+        AccountRow row = rows.get(key);
+        return row == null ? null : keep(new Account(id, key, row, true));
+    }
+
+    Account get(String id) {
+        return Objects.requireNonNull(find(id), id);
+    }
+
+    /** Finds an account, or makes it if it is built in and this is its home. */
+    @Nullable
+    Account findOrBuiltIn(String id) {
+        Account account = find(id);
+        if (account != null || !territory.owns(SlotMap.slotOf(id))) return account;
+        AccountDefinition builtIn = Accounts.builtIn(id);
+        return builtIn == null ? null : createHome(builtIn);
+    }
+
+    Account createHome(AccountDefinition definition) {
+        Home home = new Home(header.clock, definition.openingBalance(), definition.creditLimit(), BigInteger.ZERO,
+                BigInteger.ZERO);
+        return create(definition.id(), definition.kind(), definition.currency(), new AccountRow.AtHome(home, 0, 0));
+    }
+
+    Account create(String id, AccountKind kind, String currency, AccountRow.Role role) {
+        AccountRow row = new AccountRow(kind, currency, role, Sums.ZERO, Counters.ZERO, 0, 0, 0);
+        return keep(new Account(id, RowKeys.account(id), row, false));
+    }
+
+    List<Link> links(Account home) {
+        return home.atHome().links() == 0 ? List.of() : Objects.requireNonNull(spans.get(home.key)).links();
+    }
+
+    @Nullable
+    Link link(Account home, int shard) {
+        for (Link link : links(home)) {
+            if (link.shard() == shard) return link;
+        }
+        return null;
+    }
+
+    /** Adds a link, or replaces the one to the same shard. */
+    void setLink(Account home, Link link) {
+        List<Link> links = new ArrayList<>(links(home));
+        links.removeIf(old -> old.shard() == link.shard());
+        links.add(link);
+        setLinks(home, links);
+    }
+
+    void setLinks(Account home, List<Link> links) {
+        Counters totals = new Counters(home.counters.era(), BigInteger.ZERO, BigInteger.ZERO);
+        int active = 0;
+        for (Link link : links) {
+            totals = totals.give(link.counters().given()).receive(link.counters().received());
+            if (link.frozen() == null) active++;
+        }
+        home.counters = totals;
+        if (!links.isEmpty()) {
+            spans.put(home.key, new AccountRow.Span(links));
+        } else if (home.atHome().links() > 0) {
+            spans.delete(home.key);
+        }
+        home.role = new AccountRow.AtHome(home.home(), links.size(), active);
+    }
+
+    HomeView view(Account home, BigInteger balance) {
+        return new HomeView(territory.shard, home.id, home.kind, home.currency, home.home(), home.sums, home.counters,
+                links(home), balance);
+    }
+
+    /** The loaded accounts that have debt. */
+    List<Account> debtors() {
+        List<Account> debtors = new ArrayList<>();
+        for (Account account : loaded.values()) {
+            if (account.debt().signum() > 0) debtors.add(account);
+        }
+        return debtors;
+    }
+
+    void save() {
+        for (Account account : loaded.values()) {
+            AccountRow row = account.row();
+            if (row.equals(account.stored)) continue;
+            Checks.invariant(account.kind.unlimited() || account.rights().signum() >= 0, "no overdraft", account.id);
+            BigInteger before = account.stored == null ? BigInteger.ZERO : account.stored.sums().balance();
+            header.addToTotal(account.currency, account.sums.balance().subtract(before));
+            rows.put(account.key, row);
+        }
+        forget();
+    }
+
+    void forget() {
+        loaded.clear();
+    }
+
+    private Account keep(Account account) {
+        loaded.put(account.id, account);
+        return account;
+    }
+}

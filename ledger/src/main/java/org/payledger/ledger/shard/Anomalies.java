@@ -1,0 +1,145 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Finds, lists and closes matters for an operator. */
+final class Anomalies {
+    /** With this many open, the search for overdue payments waits for some to be closed. It skips none. */
+    private static final int MAX_OPEN_OVERDUE = 10_000;
+    private static final String OVERDUE = "no notification has arrived";
+
+    private final Rows<Anomaly> rows;
+    private final int shard;
+    private final LedgerRules rules;
+    private final Ids ids;
+    private final Header header;
+    private final Journal journal;
+
+    Anomalies(int shard, Store store, LedgerRules rules, Header header, Journal journal) {
+        rows = new Rows<>(store, Table.EXCEPTIONS, Anomaly.class);
+        this.shard = shard;
+        this.rules = rules;
+        ids = new Ids(rules);
+        this.header = header;
+        this.journal = journal;
+    }
+
+    /** Lists whatever is odd about a fact, given what is already known. */
+    void review(Tracked payment, Fact fact) {
+        Facts before = payment.facts();
+        Facts.Status alone = fact.type() == Fact.Type.PAYMENT_FAILED ? Facts.Status.FAILED : Facts.Status.SUCCEEDED;
+        if (before.status() != Facts.Status.PENDING && before.status() != alone) {
+            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment.recorded()), "reported as both failed and succeeded");
+        }
+        if (fact.type().isPayment()) return;
+        Fact known = before.partOf(fact);
+        if (known != null && known.amount() != fact.amount()) {
+            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment.recorded()),
+                    (fact.type().isRefund() ? "refund " : "dispute ") + fact.id()
+                            + " was reported with different amounts");
+        }
+        if (before.join(fact).claimed() > PaymentTerms.of(payment.recorded()).amount()) {
+            raise(Anomaly.Kind.EXCESS, ids.format(payment.recorded()), "refunds and disputes exceed the payment");
+        }
+    }
+
+    Reply unknownPayment(TransactionId id, Fact fact) {
+        return unknownPayment(ids.format(Ids.PAYMENT, id), fact);
+    }
+
+    Reply unknownPayment(String id, Fact fact) {
+        raise(Anomaly.Kind.UNKNOWN_PAYMENT, id, fact.describe());
+        return Reply.ABSENT;
+    }
+
+    Reply unmatched(String key, Fact fact) {
+        raise(Anomaly.Kind.UNMATCHED, key, fact.describe());
+        return Reply.ABSENT;
+    }
+
+    /** The pending payments among the next records that are old enough. */
+    Reply overdue() {
+        if (header.openAnomalies.get(Anomaly.Kind.PENDING_TOO_LONG.ordinal()) >= MAX_OPEN_OVERDUE) return Reply.ABSENT;
+        List<Long> pending = new ArrayList<>();
+        long upTo = header.overduePosition;
+        for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
+            Recorded next = journal.read(upTo + 1);
+            if (header.clock - next.time() <= rules.pendingMicros()) break;
+            if (isPending(next)) pending.add(next.position());
+        }
+        return upTo == header.overduePosition ? Reply.ABSENT : new Reply.Overdue(pending, upTo);
+    }
+
+    Reply flagOverdue(Command.FlagOverdue command) {
+        for (long position : command.positions()) {
+            Recorded payment = journal.read(position);
+            if (isPending(payment)) raise(Anomaly.Kind.PENDING_TOO_LONG, ids.format(payment), OVERDUE);
+        }
+        header.overduePosition = Math.max(header.overduePosition, command.upTo());
+        return Reply.OK;
+    }
+
+    void noLongerPending(Recorded payment) {
+        if (payment.position() <= header.overduePosition) {
+            close(digest(Anomaly.Kind.PENDING_TOO_LONG, ids.format(payment), OVERDUE), "a notification arrived");
+        }
+    }
+
+    /** The first note stands. */
+    Reply close(Digest digest, String note) {
+        Anomaly open = rows.get(RowKeys.anomaly(true, digest));
+        if (open != null) {
+            rows.delete(RowKeys.anomaly(true, digest));
+            rows.put(RowKeys.anomaly(false, digest),
+                    new Anomaly(open.kind(), open.subject(), open.detail(), open.created(), note));
+            count(open.kind(), -1);
+        }
+        Anomaly closed = rows.get(RowKeys.anomaly(false, digest));
+        return new Reply.Anomalies(closed == null ? List.of() : List.of(new Anomaly.Listed(shard, digest, closed)));
+    }
+
+    Reply list(Query.Anomalies query) {
+        byte[] start = RowKeys.anomaly(query.open(), Objects.requireNonNullElse(query.after(), new Digest(0, 0)));
+        return new Reply.Anomalies(
+                rows.page(RowKeys.concat(start, new byte[1]), key -> key[0] == start[0], query.limit())
+                        .map(row -> new Anomaly.Listed(shard, RowKeys.digestOf(row.key()), row.value())));
+    }
+
+    private boolean isPending(Recorded recorded) {
+        return recorded.cause() instanceof Cause.Payment && journal.track(recorded).sequel() == null;
+    }
+
+    private void raise(Anomaly.Kind kind, String subject, String detail) {
+        Digest digest = digest(kind, subject, detail);
+        if (rows.get(RowKeys.anomaly(true, digest)) != null || rows.get(RowKeys.anomaly(false, digest)) != null) return;
+        rows.put(RowKeys.anomaly(true, digest), new Anomaly(kind, subject, detail, header.clock, null));
+        count(kind, 1);
+    }
+
+    private Digest digest(Anomaly.Kind kind, String subject, String detail) {
+        return Digest.of(Hashes.sha256(), rows.codec().encode(new Anomaly(kind, subject, detail, 0, null)));
+    }
+
+    private void count(Anomaly.Kind kind, int change) {
+        header.openAnomalies.set(kind.ordinal(), header.openAnomalies.get(kind.ordinal()) + change);
+    }
+}

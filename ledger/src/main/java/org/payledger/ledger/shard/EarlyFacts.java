@@ -1,0 +1,73 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Facts that wait under a key: on the key's shard until it is claimed, and after that on the executing shard. */
+final class EarlyFacts {
+    private static final int KEYS_PER_SWEEP = 200;
+
+    final Rows<Parked> rows;
+
+    private final Header header;
+    private final Anomalies anomalies;
+
+    EarlyFacts(Store store, Header header, Anomalies anomalies) {
+        rows = new Rows<>(store, Table.PARKED, Parked.class);
+        this.header = header;
+        this.anomalies = anomalies;
+    }
+
+    List<Fact> parked(byte[] row) {
+        Parked parked = header.parkedKeys == 0 ? null : rows.get(row);
+        return parked == null ? List.of() : parked.facts();
+    }
+
+    void park(byte[] row, Parked more) {
+        Parked parked = rows.get(row);
+        if (parked == null) header.parkedKeys++;
+        Parked next = parked == null
+                ? more
+                : new Parked(parked.key(), parked.since(), union(parked.facts(), more.facts()));
+        if (!next.equals(parked)) rows.put(row, next);
+    }
+
+    void unpark(byte[] row, List<Fact> facts, boolean unmatched) {
+        Parked parked = rows.get(row);
+        if (parked == null) return;
+        List<Fact> rest = new ArrayList<>();
+        for (Fact fact : parked.facts()) {
+            if (!facts.contains(fact)) {
+                rest.add(fact);
+            } else if (unmatched) {
+                anomalies.unmatched(parked.key(), fact);
+            }
+        }
+        if (rest.isEmpty()) {
+            rows.delete(row);
+            header.parkedKeys--;
+        } else {
+            rows.put(row, new Parked(parked.key(), parked.since(), rest));
+        }
+    }
+
+    Reply sweep(byte[] cursor) {
+        return parcels(rows.page(cursor, _ -> true, KEYS_PER_SWEEP));
+    }
+
+    static Reply.Parcels parcels(Rows.Page<Parked> page) {
+        return new Reply.Parcels(page.map(row -> new Parcel.OfParked(RowKeys.keyOf(row.key()), row.value())),
+                page.next());
+    }
+
+    static List<Fact> union(List<Fact> first, List<Fact> second) {
+        return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).distinct().toList();
+    }
+}

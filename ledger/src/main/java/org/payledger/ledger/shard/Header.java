@@ -1,0 +1,85 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Total;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/** A shard's clock and running figures. */
+public final class Header {
+    private static final int FORMAT = 1;
+    private static final Codec<Stored> CODEC = Codec.of(Stored.class);
+
+    /** The header as it is stored, after one byte that gives the version of all of the shard's rows. */
+    public record Stored(long clock, byte[] chain, long sealPosition, long sealTime, long overduePosition,
+            long parkedKeys, List<Long> openAnomalies, List<Total> totals) {}
+
+    long clock;
+    byte[] chain;
+    long sealPosition;
+    long sealTime;
+    long overduePosition;
+    long parkedKeys;
+    final List<Long> openAnomalies;
+
+    private final Map<String, BigInteger> totals = new TreeMap<>();
+    private final Store store;
+
+    Header(Store store) {
+        this.store = store;
+        Stored stored = read(store);
+        clock = stored.clock;
+        chain = stored.chain;
+        sealPosition = stored.sealPosition;
+        sealTime = stored.sealTime;
+        overduePosition = stored.overduePosition;
+        parkedKeys = stored.parkedKeys;
+        openAnomalies = new ArrayList<>(stored.openAnomalies);
+        stored.totals.forEach(total -> totals.put(total.currency(), total.net()));
+    }
+
+    public static Stored read(StoreReader store) {
+        byte[] bytes = store.get(Table.REGISTERS, RowKeys.HEADER);
+        if (bytes == null) {
+            return new Stored(0, new byte[32], 0, 0, 0, 0, Collections.nCopies(Anomaly.Kind.values().length, 0L),
+                    List.of());
+        }
+        Decoder in = new Decoder(bytes);
+        int format = in.readByte();
+        if (format != FORMAT) {
+            throw new MalformedException("the shard's data has format " + format + "; this release reads " + FORMAT);
+        }
+        return CODEC.read(in);
+    }
+
+    void addToTotal(String currency, BigInteger change) {
+        totals.merge(currency, change, BigInteger::add);
+    }
+
+    List<Total> totals() {
+        List<Total> list = new ArrayList<>();
+        totals.forEach((currency, net) -> list.add(new Total(currency, net)));
+        return list;
+    }
+
+    void save() {
+        totals.forEach((currency, net) -> Checks.invariant(net.signum() == 0, "balances sum to zero", currency));
+        Encoder out = new Encoder(128);
+        out.writeByte(FORMAT);
+        CODEC.write(out, new Stored(clock, chain, sealPosition, sealTime, overduePosition, parkedKeys, openAnomalies,
+                totals()));
+        store.put(Table.REGISTERS, RowKeys.HEADER, out.take());
+    }
+}

@@ -1,0 +1,91 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * A part's past. Each entry points back to the one before, and every 32nd leaves a <b>mark</b> with the balance after
+ * it. So any moment is one seek and a short walk away, and most entries cost no index row.
+ */
+final class History {
+    private static final int ENTRIES_PER_MARK = 32;
+    private static final long LAST_POSITION = (1L << 48) - 1;
+
+    private record Mark(long position, BigInteger balance) {}
+
+    private final Rows<BigInteger> marks;
+    private final Journal journal;
+
+    History(Store store, Journal journal) {
+        marks = new Rows<>(store, Table.MARKS, BigInteger.class);
+        this.journal = journal;
+    }
+
+    /** Makes an entry the account's latest. Its amount is already in the account's sums. */
+    void extend(Account account, long position, long time) {
+        account.lastPosition = position;
+        account.lastTime = time;
+        if (++account.unmarked == ENTRIES_PER_MARK) {
+            account.unmarked = 0;
+            marks.put(RowKeys.timed(RowKeys.marks(account.id), time, position), account.sums.balance());
+        }
+    }
+
+    BigInteger balanceAt(Account account, long time) {
+        if (account.lastTime <= time) return account.sums.balance();
+        Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();
+        BigInteger balance = mark.balance;
+        for (Recorded later : walkBack(account.id, mark.position, 0, recorded -> recorded.time() > time)) {
+            balance = balance.subtract(BigInteger.valueOf(later.transaction().entryOf(account.id).amount()));
+        }
+        return balance;
+    }
+
+    List<Recorded> entries(Account account, Query.Entries query) {
+        long afterPosition = Math.min(query.afterPosition(), LAST_POSITION);
+        List<Recorded> found = new ArrayList<>();
+        long walked = 0;
+        for (Mark mark : marksAfter(account, query.afterTime(), afterPosition, query.limit() / ENTRIES_PER_MARK + 2)) {
+            for (Recorded next : walkBack(account.id, mark.position, walked, recorded -> recorded.time() > query
+                    .afterTime() || (recorded.time() == query.afterTime() && recorded.position() > afterPosition))) {
+                if (next.time() > query.asOf()) return found;
+                found.add(next);
+                if (found.size() == query.limit()) return found;
+            }
+            walked = mark.position;
+        }
+        return found;
+    }
+
+    /** Up to {@code count} marks from a moment on. The latest entry serves as the last mark. */
+    private List<Mark> marksAfter(Account account, long time, long position, int count) {
+        List<Mark> found = new ArrayList<>();
+        if (account.lastPosition > 0) {
+            byte[] prefix = RowKeys.marks(account.id);
+            found.addAll(
+                    marks.page(RowKeys.timed(prefix, time, position), key -> RowKeys.startsWith(key, prefix), count)
+                            .map(row -> new Mark(RowKeys.positionOf(row.key()), row.value())));
+        }
+        if (found.size() < count) found.add(new Mark(account.lastPosition, account.sums.balance()));
+        return found;
+    }
+
+    /** The account's entries from a position back to just above another, or to the first unwanted; oldest first. */
+    private List<Recorded> walkBack(String account, long from, long above, Predicate<Recorded> wanted) {
+        List<Recorded> found = new ArrayList<>();
+        for (long position = from; position > above;) {
+            Recorded recorded = journal.read(position);
+            if (!wanted.test(recorded)) break;
+            found.add(recorded);
+            long back = recorded.transaction().entryOf(account).back();
+            position = back == 0 ? 0 : position - back;
+        }
+        return found.reversed();
+    }
+}

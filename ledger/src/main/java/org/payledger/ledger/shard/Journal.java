@@ -1,0 +1,122 @@
+package org.payledger.ledger.shard;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** The shard's transactions, their hash chain, and what has happened to each since. */
+final class Journal {
+    private static final long SEAL_INTERVAL_MICROS = 1_000_000;
+
+    private final int shard;
+    private final Store store;
+    private final Header header;
+    private final Rows<Sequel> sequels;
+    private final Encoder encoder = new Encoder(256);
+    private final MessageDigest run = Hashes.sha256();
+    private boolean runStarted;
+
+    Journal(int shard, Store store, Header header) {
+        this.shard = shard;
+        this.store = store;
+        this.header = header;
+        sequels = new Rows<>(store, Table.STATES, Sequel.class);
+    }
+
+    long lastPosition() {
+        return store.lastPosition();
+    }
+
+    Recorded append(Cause cause, List<Entry> entries) {
+        Transaction transaction = new Transaction(header.clock, cause, entries);
+        Transaction.CODEC.write(encoder, transaction);
+        byte[] bytes = encoder.take();
+        if (!runStarted) run.update(header.chain);
+        runStarted = true;
+        run.update(bytes);
+        return new Recorded(shard, store.append(bytes), transaction);
+    }
+
+    /** Folds the records of the present time into the chain. Called before the clock moves. */
+    void endRun() {
+        if (runStarted) header.chain = run.digest();
+        runStarted = false;
+    }
+
+    /** Called first at a new time. */
+    void sealIfDue() {
+        if (lastPosition() > header.sealPosition && header.clock - header.sealTime >= SEAL_INTERVAL_MICROS) {
+            header.sealPosition = append(new Cause.Seal(header.chain, header.totals()), List.of()).position();
+            header.sealTime = header.clock;
+        }
+    }
+
+    Recorded read(long position) {
+        return new Recorded(shard, position, Transaction.CODEC.decode(store.read(position)));
+    }
+
+    @Nullable
+    Recorded find(TransactionId id) {
+        if (id.shard() != shard || id.position() > lastPosition()) return null;
+        Recorded recorded = read(id.position());
+        return recorded.id().equals(id) && !(recorded.cause() instanceof Cause.Seal) ? recorded : null;
+    }
+
+    /** How the next transaction names an earlier one. */
+    Cause.Earlier earlier(Recorded recorded) {
+        return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time());
+    }
+
+    Tracked track(Recorded recorded) {
+        return new Tracked(recorded, sequels.get(RowKeys.position(recorded.position())));
+    }
+
+    void setSequel(Recorded recorded, Sequel sequel) {
+        sequels.put(RowKeys.position(recorded.position()), sequel);
+    }
+
+    /** A transaction, and those that its sequel names. */
+    List<Recorded> timeline(Recorded first) {
+        List<Recorded> timeline = new ArrayList<>(List.of(first));
+        switch (track(first).sequel()) {
+            case Sequel.Known known -> known.later().forEach(later -> timeline.add(read(first.position() + later)));
+            case Sequel.Captured captured -> timeline.add(read(captured.payment().position()));
+            case Sequel.Reversed reversed -> timeline.add(read(reversed.by().position()));
+            case Sequel.Released _ -> {
+            }
+            case null -> {
+            }
+        }
+        return timeline;
+    }
+
+    List<Recorded> after(long afterPosition, long afterTime, int limit) {
+        long low = Math.min(afterPosition, lastPosition());
+        for (long high = afterTime > 0 ? lastPosition() : low; low < high;) {
+            long middle = (low + high + 1) >>> 1;
+            if (read(middle).time() <= afterTime) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        List<Recorded> records = new ArrayList<>();
+        for (long position = low + 1; position <= lastPosition() && records.size() < limit; position++) {
+            Recorded recorded = read(position);
+            if (!(recorded.cause() instanceof Cause.Seal)) records.add(recorded);
+        }
+        return records;
+    }
+}

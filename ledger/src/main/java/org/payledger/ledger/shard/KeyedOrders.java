@@ -1,0 +1,106 @@
+package org.payledger.ledger.shard;
+
+import java.util.List;
+import java.util.Objects;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+
+/** The two steps of a keyed request, and the look-up of what came of one. */
+final class KeyedOrders {
+    private final Header header;
+    private final Territory territory;
+    private final Journal journal;
+    private final Keys keys;
+    private final Orders orders;
+    private final EarlyFacts early;
+    private final Moves moves;
+
+    KeyedOrders(Header header, Territory territory, Journal journal, Keys keys, Orders orders, EarlyFacts early,
+            Moves moves) {
+        this.header = header;
+        this.territory = territory;
+        this.journal = journal;
+        this.keys = keys;
+        this.orders = orders;
+        this.early = early;
+        this.moves = moves;
+    }
+
+    Reply claim(Command.ClaimKey command) {
+        KeyHash key = command.key();
+        if (!territory.owns(key.slot())) return territory.moved(key.slot());
+        byte[] row = RowKeys.key(key);
+        Claim claim = keys.claim(row);
+        if (claim == null) {
+            claim = new Claim(command.fingerprint(), command.shard(), header.clock);
+            keys.claims.put(row, claim);
+            moves.claimed(key, claim);
+        } else if (!claim.fingerprint().equals(command.fingerprint())) {
+            return Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
+        }
+        Order order = command.order();
+        if (order != null && claim.shard() == territory.shard) {
+            Reply reply = execute(new Command.Execute(key, claim.time(), order, List.of(), List.of()));
+            if (reply instanceof Reply.Posted || reply instanceof Reply.Refused) return reply;
+        }
+        return new Reply.Claimed(claim.shard(), claim.time(), early.parked(row));
+    }
+
+    Reply execute(Command.Execute command) {
+        if (keys.forgotten(command.claimTime())) return new Reply.Forgotten();
+        byte[] row = RowKeys.key(command.key());
+        switch (keys.result(command.key(), command.claimTime())) {
+            case KeyResult.Posted posted -> {
+                return new Reply.Posted(journal.read(posted.position()), true);
+            }
+            case KeyResult.Refused refused -> {
+                return new Reply.Refused(refused.refusal(), true);
+            }
+            case null -> {
+            }
+        }
+        List<Fact> facts = EarlyFacts.union(command.early(), early.parked(row));
+        Reply reply = keys.pastWindow(command.claimTime())
+                ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
+                : orders.execute(command, facts);
+        if (reply instanceof Reply.Posted(Recorded recorded, _)) {
+            keys.record(command.key(), command.claimTime(), new KeyResult.Posted(recorded.position()));
+            if (!facts.isEmpty() && recorded.cause() instanceof Cause.Payment) early.unpark(row, facts, false);
+        } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
+            keys.record(command.key(), command.claimTime(), new KeyResult.Refused(refusal));
+        }
+        return reply;
+    }
+
+    /** The reply that sends a gateway to step 2 of a key that is known to be claimed here. */
+    Reply claimed(KeyHash key) {
+        Claim claim = Objects.requireNonNull(keys.claim(RowKeys.key(key)));
+        return new Reply.Claimed(claim.shard(), claim.time(), List.of());
+    }
+
+    /** With claim time 0, this is the key's shard, and the reply may name the shard to ask next. */
+    Reply find(KeyHash key, long knownClaimTime) {
+        byte[] row = RowKeys.key(key);
+        long claimTime = knownClaimTime;
+        if (claimTime == 0) {
+            if (!territory.owns(key.slot())) return territory.moved(key.slot());
+            Claim claim = keys.claim(row);
+            if (claim == null) return Reply.ABSENT;
+            if (claim.shard() != territory.shard) return claimed(key);
+            claimTime = claim.time();
+        }
+        if (keys.forgotten(claimTime)) return new Reply.Forgotten();
+        return switch (keys.result(key, claimTime)) {
+            case KeyResult.Posted posted -> new Reply.Found(journal.track(journal.read(posted.position())));
+            case KeyResult.Refused refused -> new Reply.Refused(refused.refusal(), true);
+            case null -> Reply.ABSENT;
+        };
+    }
+}

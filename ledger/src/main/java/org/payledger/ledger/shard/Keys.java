@@ -1,0 +1,52 @@
+package org.payledger.ledger.shard;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Claims and results: the two records that make a keyed request happen once. */
+final class Keys {
+    final Rows<Claim> claims;
+
+    private final Rows<KeyResult> results;
+    private final LedgerRules rules;
+    private final Header header;
+
+    Keys(Store store, LedgerRules rules, Header header) {
+        claims = new Rows<>(store, Table.CLAIMS, Claim.class);
+        results = new Rows<>(store, Table.RESULTS, KeyResult.class);
+        this.rules = rules;
+        this.header = header;
+    }
+
+    /** Whether a claim of this time, or its result, may have left the store. Such rows count as gone either way. */
+    boolean forgotten(long claimTime) {
+        return claimTime < horizon();
+    }
+
+    long horizon() {
+        return header.clock - rules.keyLifeMicros();
+    }
+
+    boolean pastWindow(long claimTime) {
+        return header.clock - claimTime > rules.windowMicros();
+    }
+
+    @Nullable
+    Claim claim(byte[] key) {
+        Claim claim = claims.get(key);
+        return claim == null || forgotten(claim.time()) ? null : claim;
+    }
+
+    @Nullable
+    KeyResult result(KeyHash key, long claimTime) {
+        return results.get(RowKeys.result(claimTime, key.digest()));
+    }
+
+    void record(KeyHash key, long claimTime, KeyResult result) {
+        results.put(RowKeys.result(claimTime, key.digest()), result);
+    }
+}

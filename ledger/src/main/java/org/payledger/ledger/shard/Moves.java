@@ -1,0 +1,180 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * A shard's side of moving slots. The claims, which are the bulk, are copied while the source still serves them, and
+ * those made meanwhile are packed as well. Then the source stops serving and packs its homes; each becomes an ordinary
+ * part that keeps its entries and gives its rights to the new home. Only then does the target serve.
+ */
+final class Moves {
+    private static final int ROWS_PER_STEP = 1000;
+
+    private final Rows<Parcel> packed;
+    private final Rows<Rows.Present> arrived;
+    private final Header header;
+    private final Territory territory;
+    private final AccountBook book;
+    private final Postings postings;
+    private final Keys keys;
+    private final EarlyFacts early;
+
+    Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, Keys keys,
+            EarlyFacts early) {
+        packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
+        arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
+        this.header = header;
+        this.territory = territory;
+        this.book = book;
+        this.postings = postings;
+        this.keys = keys;
+        this.early = early;
+    }
+
+    /** Replies with the move under way, which may be another one, or may cover only the first of these slots. */
+    Reply begin(Command.BeginMove command) {
+        if (territory.leaving() == null) {
+            if (!territory.owns(command.from())) return territory.moved(command.from());
+            int to = Math.min(command.to(), territory.endOfRange(command.from()));
+            if (command.target() == territory.shard) return new Reply.More(RowKeys.slot(to));
+            territory.setLeaving(new Move(command.from(), to, territory.shard, command.target(), header.clock));
+        }
+        return leaving();
+    }
+
+    Reply leaving() {
+        Move move = territory.leaving();
+        return move == null ? Reply.ABSENT : new Reply.Moving(move);
+    }
+
+    /** Answers for a move that is under way. For any other, the reply says that it has ended. */
+    Reply during(Move move, Supplier<Reply> answer) {
+        return move.equals(territory.leaving()) ? answer.get() : Reply.ABSENT;
+    }
+
+    void claimed(KeyHash key, Claim claim) {
+        Move move = territory.leaving();
+        if (move != null && move.covers(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
+    }
+
+    Reply claims(Move move, byte[] cursor) {
+        Rows.Page<Claim> page = page(keys.claims, move, cursor, ROWS_PER_STEP);
+        return new Reply.Parcels(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value())),
+                page.next());
+    }
+
+    Reply pack(Move move, byte[] cursor) {
+        if (territory.owns(move.from())) {
+            territory.reassign(move);
+            // These stay here too, since this may also be the shard that executes their key.
+            for (Rows.Row<Parked> row : page(early.rows, move, RowKeys.FIRST, Integer.MAX_VALUE - 1).rows()) {
+                keep('p', row.key(), new Parcel.OfParked(RowKeys.keyOf(row.key()), row.value()));
+            }
+        }
+        book.save();
+        Rows.Page<AccountRow> page = page(book.rows, move, cursor, ROWS_PER_STEP);
+        for (Rows.Row<AccountRow> row : page.rows()) {
+            Account account = book.get(RowKeys.accountOf(row.key()));
+            if (account.isHome()) keep('h', row.key(), demote(account));
+        }
+        return page.next().length == 0 ? Reply.OK : new Reply.More(page.next());
+    }
+
+    Reply packed(byte[] cursor) {
+        Rows.Page<Parcel> page = packedPage(cursor);
+        return new Reply.Parcels(page.map(Rows.Row::value), page.next());
+    }
+
+    Reply unpack(Move move, List<Parcel> parcels) {
+        if (arrived.get(RowKeys.arrived(move)) != null) return Reply.OK;
+        for (Parcel parcel : parcels) {
+            switch (parcel) {
+                case Parcel.OfClaim(KeyHash key, Claim claim) -> {
+                    Claim known = keys.claim(RowKeys.key(key));
+                    if (known == null || known.time() < claim.time()) keys.claims.put(RowKeys.key(key), claim);
+                }
+                case Parcel.OfParked(KeyHash key, Parked parked) -> early.park(RowKeys.key(key), parked);
+                case Parcel.OfHome home -> promote(home);
+            }
+        }
+        return Reply.OK;
+    }
+
+    Reply own(Move move) {
+        if (arrived.get(RowKeys.arrived(move)) == null) {
+            arrived.put(RowKeys.arrived(move), new Rows.Present());
+            territory.reassign(move);
+        }
+        return Reply.OK;
+    }
+
+    Reply end() {
+        Rows.Page<Parcel> page = packedPage(RowKeys.FIRST);
+        page.rows().forEach(row -> packed.delete(row.key()));
+        if (page.next().length > 0) return new Reply.More(page.next());
+        territory.setLeaving(null);
+        return Reply.OK;
+    }
+
+    /** Turns a home into a part with no rights. Its counters start from its totals, so its rights stay what they were. */
+    private Parcel demote(Account account) {
+        Home home = account.home();
+        List<Link> links = new ArrayList<>(book.links(account));
+        BigInteger rights = account.rights();
+        Counters counters = new Counters(account.counters.era() + 1, account.counters.given(),
+                account.counters.received().add(BigInteger.valueOf(home.creditLimit())));
+        counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
+        if (home.debt().signum() > 0) postings.debts.delete(account.key);
+        book.setLinks(account, List.of());
+        account.counters = counters;
+
+        boolean holding = account.sums.held().signum() > 0;
+        account.role = new AccountRow.Away(holding ? AccountRow.Phase.OPEN : AccountRow.Phase.RETIRED, 0, header.clock);
+        links.add(new Link(territory.shard, 0, counters.mirrored(),
+                holding ? null : new Link.Frozen(account.sums, account.lastTime)));
+        return new Parcel.OfHome(account.id, account.kind, account.currency, home, links);
+    }
+
+    /** Dropping the link to this shard hands it whatever was on its way in either direction. */
+    private void promote(Parcel.OfHome parcel) {
+        AccountRow.Role role = new AccountRow.AtHome(parcel.home(), 0, 0);
+        Account account = book.find(parcel.id());
+        if (account == null) {
+            account = book.create(parcel.id(), parcel.kind(), parcel.currency(), role);
+        } else if (account.isHome()) {
+            return;
+        }
+        account.role = role;
+        book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != territory.shard).toList());
+        if (account.debt().signum() > 0) postings.debts.put(account.key, new Rows.Present());
+    }
+
+    private void keep(char kind, byte[] key, Parcel parcel) {
+        packed.put(RowKeys.concat(RowKeys.concat(RowKeys.PACKED, new byte[]{(byte) kind}), key), parcel);
+    }
+
+    private Rows.Page<Parcel> packedPage(byte[] cursor) {
+        return packed.page(cursor.length == 0 ? RowKeys.PACKED : cursor, key -> RowKeys.startsWith(key, RowKeys.PACKED),
+                ROWS_PER_STEP);
+    }
+
+    private static <V> Rows.Page<V> page(Rows<V> rows, Move move, byte[] cursor, int limit) {
+        return rows.page(cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
+                key -> move.covers(RowKeys.slotOf(key)), limit);
+    }
+}

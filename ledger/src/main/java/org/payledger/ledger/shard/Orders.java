@@ -1,0 +1,131 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+
+/** What each kind of order does. An order either posts, or is refused, or says what it lacks. */
+final class Orders {
+    private static final List<AccountKind> PAYMENT_KINDS = List.of(AccountKind.CUSTOMER, AccountKind.MERCHANT);
+
+    private final AccountBook book;
+    private final Journal journal;
+    private final Postings postings;
+    private final Holds holds;
+    private final Payments payments;
+
+    Orders(AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments) {
+        this.book = book;
+        this.journal = journal;
+        this.postings = postings;
+        this.holds = holds;
+        this.payments = payments;
+    }
+
+    Reply execute(Command.Execute command, List<Fact> early) {
+        List<Aid> aids = command.aids();
+        return switch (command.order()) {
+            case Order.Payment order -> pay(
+                    new PaymentTerms(order.customer(), order.merchant(), order.amount(), order.fee(), order.currency()),
+                    order.metadata(), null, early, aids);
+            case Order.Transfer order -> post(_ -> new Cause.Transfer(order.metadata()),
+                    Postings.move(order.from(), order.to(), order.currency(), order.amount()), aids);
+            case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), aids);
+            case Order.Hold order -> hold(order, aids);
+            case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, early, aids));
+            case Order.Release order -> holds.whileOpen(order.hold(),
+                    hold -> new Reply.Posted(holds.release(hold, false), false));
+            case Order.Refund order -> payments.refund(order, command);
+            case Order.Reversal order -> reverse(order, aids);
+        };
+    }
+
+    /** On the account's home. */
+    Reply create(AccountDefinition definition, List<Aid> aids) {
+        Account existing = book.find(definition.id());
+        if (existing != null) {
+            return book.view(existing, BigInteger.ZERO).definition().equals(definition)
+                    ? new Reply.Created(true)
+                    : Reply.Refused.of(Refusal.Reason.ACCOUNT_EXISTS, definition.id());
+        }
+        List<Leg> legs = Postings.move(Accounts.funding(definition.currency()), definition.id(), definition.currency(),
+                definition.openingBalance());
+        boolean funded = definition.openingBalance() > 0;
+        Reply obstacle = funded ? postings.unusable(legs.subList(0, 1), List.of(), aids) : null;
+        if (obstacle != null) return obstacle;
+        book.createHome(definition);
+        if (funded) postings.post(new Cause.Opening(), legs);
+        return new Reply.Created(false);
+    }
+
+    private Reply pay(PaymentTerms terms, Metadata metadata, @Nullable Recorded hold, List<Fact> early,
+            List<Aid> aids) {
+        List<Leg> legs = terms.legs(terms.shares(Facts.NONE));
+        // Early facts are applied with the payment, whose own credits pay for them; they can lack only an open account.
+        boolean disputed = !early.isEmpty() && early.stream().anyMatch(fact -> fact.type().isDispute());
+        Reply obstacle = postings.unusable(disputed ? terms.legs(new PaymentTerms.Shares(0, 0, 0, 1)) : legs,
+                PAYMENT_KINDS, aids);
+        if (obstacle == null && hold == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, aids);
+        if (obstacle != null) return obstacle;
+        Recorded payment = postings.post(new Cause.Payment(metadata, hold == null ? null : journal.earlier(hold)),
+                legs);
+        if (hold != null) holds.end(hold, new Sequel.Captured(payment.id()));
+        for (Fact fact : early) {
+            Reply applied = payments.apply(journal.track(payment), fact, aids);
+            Checks.invariant(applied instanceof Reply.Ok, "a new payment can take any fact", applied);
+        }
+        return new Reply.Posted(payment, false);
+    }
+
+    private Reply hold(Order.Hold order, List<Aid> aids) {
+        List<Leg> legs = Postings.move(order.customer(), order.merchant(), order.currency(), order.amount());
+        Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, aids);
+        if (obstacle == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, aids);
+        return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
+    }
+
+    private Reply capture(Recorded hold, Order.Capture order, List<Fact> early, List<Aid> aids) {
+        Cause.Hold terms = (Cause.Hold) hold.cause();
+        if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
+        return pay(new PaymentTerms(terms.customer(), terms.merchant(), order.amount(), order.fee(), terms.currency()),
+                order.metadata(), hold, early, aids);
+    }
+
+    private Reply reverse(Order.Reversal order, List<Aid> aids) {
+        Recorded original = journal.find(order.transaction());
+        if (original == null) return Reply.Refused.of(Refusal.Reason.TRANSACTION_NOT_FOUND);
+        if (!(original.cause() instanceof Cause.Transfer || original.cause() instanceof Cause.Legs)) {
+            return Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE);
+        }
+        if (journal.track(original).sequel() != null) return Reply.Refused.of(Refusal.Reason.ALREADY_REVERSED);
+        Reply reply = post(next -> new Cause.Reversal(next.earlier(original), order.metadata()), original.entries()
+                .stream().map(entry -> new Leg(entry.account(), entry.currency(), -entry.amount())).toList(), aids);
+        if (reply instanceof Reply.Posted posted)
+            journal.setSequel(original, new Sequel.Reversed(posted.recorded().id()));
+        return reply;
+    }
+
+    /** The cause is made last, because the checks may first post a repayment. */
+    private Reply post(Function<Journal, Cause> cause, List<Leg> legs, List<Aid> aids) {
+        Reply obstacle = postings.obstacle(legs, Postings.VOLUNTARY, aids);
+        return obstacle != null ? obstacle : new Reply.Posted(postings.post(cause.apply(journal), legs), false);
+    }
+}

@@ -1,0 +1,96 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
+
+/** A payment's life after it is made: each new fact is joined, and the difference that it makes is posted. */
+final class Payments {
+    private final Journal journal;
+    private final Postings postings;
+    private final Anomalies anomalies;
+
+    Payments(Journal journal, Postings postings, Anomalies anomalies) {
+        this.journal = journal;
+        this.postings = postings;
+        this.anomalies = anomalies;
+    }
+
+    Reply notify(TransactionId id, Fact fact, List<Aid> aids) {
+        Tracked payment = find(id);
+        return payment == null ? anomalies.unknownPayment(id, fact) : apply(payment, fact, aids);
+    }
+
+    Reply apply(Tracked payment, Fact fact, List<Aid> aids) {
+        anomalies.review(payment, fact);
+        Reply reply = payment.facts().join(fact).equals(payment.facts())
+                ? Reply.OK
+                : advance(payment, fact, Postings.FORCED, earlier -> new Cause.Notification(earlier, fact), aids);
+        return reply instanceof Reply.Posted ? Reply.OK : reply;
+    }
+
+    /** Unlike a fact, this may be refused: it must fit the payment and the merchant's funds. */
+    Reply refund(Order.Refund order, Command.Execute command) {
+        Tracked payment = find(order.payment());
+        if (payment == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
+        Digest key = command.key().digest();
+        String id = order.refund().isEmpty()
+                ? "re_" + HexFormat.of().toHexDigits(key.high())
+                        + HexFormat.of().toHexDigits(key.low() ^ command.claimTime())
+                : order.refund();
+        Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, id, order.amount());
+        PaymentTerms terms = PaymentTerms.of(payment.recorded());
+        Facts facts = payment.facts();
+        Fact known = facts.partOf(fact);
+        if (known != null && !known.equals(fact)) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        if (known == null
+                && (facts.status() == Facts.Status.FAILED || order.amount() > terms.amount() - facts.claimed())) {
+            return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
+        }
+        return advance(payment, fact, account -> !account.equals(terms.merchant()),
+                earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), command.aids());
+    }
+
+    private Reply advance(Tracked payment, Fact fact, Predicate<String> forced, Function<Cause.Earlier, Cause> cause,
+            List<Aid> aids) {
+        Recorded first = payment.recorded();
+        PaymentTerms terms = PaymentTerms.of(first);
+        Facts facts = payment.facts().join(fact);
+        PaymentTerms.Shares before = terms.shares(payment.facts());
+        PaymentTerms.Shares after = terms.shares(facts);
+        List<Leg> legs = after.equals(before)
+                ? List.of()
+                : terms.legs(after.minus(before)).stream().filter(leg -> leg.amount() != 0).toList();
+        Reply obstacle = postings.obstacle(legs, forced, aids);
+        if (obstacle != null) return obstacle;
+        Recorded recorded = postings.post(cause.apply(journal.earlier(first)), legs);
+        List<Long> later = new ArrayList<>(payment.sequel() instanceof Sequel.Known known ? known.later() : List.of());
+        later.add(recorded.position() - first.position());
+        journal.setSequel(first, new Sequel.Known(facts, later));
+        if (payment.sequel() == null) anomalies.noLongerPending(first);
+        return new Reply.Posted(recorded, false);
+    }
+
+    private @Nullable Tracked find(TransactionId id) {
+        Recorded recorded = journal.find(id);
+        return recorded != null && recorded.cause() instanceof Cause.Payment ? journal.track(recorded) : null;
+    }
+}

@@ -1,0 +1,182 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Need;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * The one path by which entries are written: {@link #unusable}, {@link #unfunded}, then {@link #post}. The first two
+ * return what stands in the way, or null.
+ */
+final class Postings {
+    static final Predicate<String> VOLUNTARY = _ -> false;
+    static final Predicate<String> FORCED = _ -> true;
+
+    private static final BigInteger LARGEST_REPAYMENT = BigInteger.ONE.shiftLeft(62);
+
+    final Rows<Rows.Present> debts;
+
+    private final Territory territory;
+    private final AccountBook book;
+    private final Journal journal;
+    private final History history;
+
+    Postings(Store store, Territory territory, AccountBook book, Journal journal, History history) {
+        debts = new Rows<>(store, Table.DEBTS, Rows.Present.class);
+        this.territory = territory;
+        this.book = book;
+        this.journal = journal;
+        this.history = history;
+    }
+
+    /** Checks that each account exists, is open here and has its leg's currency, and the first ones' kinds. */
+    @Nullable
+    Reply unusable(List<Leg> legs, List<AccountKind> kinds, List<Aid> aids) {
+        List<String> unopened = new ArrayList<>();
+        Reply mismatch = null;
+        for (int i = 0; i < legs.size(); i++) {
+            String id = legs.get(i).account();
+            Account account = book.findOrBuiltIn(id);
+            if (account == null && (territory.owns(SlotMap.slotOf(id)) || aids.contains(new Aid.Unknown(id)))) {
+                return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, id);
+            } else if (account == null
+                    || (account.role instanceof AccountRow.Away away && away.phase() != AccountRow.Phase.OPEN)) {
+                unopened.add(id);
+            } else if (account.isHome() && !territory.owns(account.slot())) {
+                return Reply.LATER;
+            } else if (mismatch == null && i < kinds.size() && account.kind != kinds.get(i)) {
+                mismatch = Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, id);
+            } else if (mismatch == null && !account.currency.equals(legs.get(i).currency())) {
+                mismatch = Reply.Refused.of(Refusal.Reason.CURRENCY_MISMATCH, id);
+            }
+        }
+        return unopened.isEmpty() ? mismatch : new Reply.Unopened(territory.shard, unopened);
+    }
+
+    /**
+     * Checks that each debit has the rights that it needs. If all do, it also repays the debt that comes before a
+     * voluntary debit and borrows what a forced one lacks.
+     */
+    @Nullable
+    Reply unfunded(List<Leg> legs, Predicate<String> forced, List<Aid> aids) {
+        List<Need> needs = new ArrayList<>();
+        List<Leg> indebting = new ArrayList<>();
+        for (Leg leg : legs) {
+            if (leg.amount() >= 0) continue;
+            Account account = book.get(leg.account());
+            if (account.kind.unlimited()) continue;
+            long debit = -leg.amount();
+            boolean isForced = forced.test(account.id);
+            BigInteger debt = isForced ? BigInteger.ZERO : account.debt();
+            BigInteger missing = BigInteger.valueOf(debit).add(debt).subtract(account.rights());
+            boolean lacks = missing.signum() > 0;
+            if (!lacks && (account.isHome() || isForced || granted(aids, account.id))) {
+                if (debt.signum() > 0) indebting.add(leg);
+                continue;
+            }
+            boolean certain = (account.isHome() && account.atHome().activeLinks() == 0)
+                    || provenShort(aids, account.id, debit);
+            if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id);
+            if (certain && account.isHome()) {
+                indebting.add(leg);
+            } else {
+                needs.add(need(account, debit, missing, isForced));
+            }
+        }
+        if (!needs.isEmpty()) return new Reply.Lacking(territory.shard, needs);
+        for (Leg leg : indebting) {
+            Account account = book.get(leg.account());
+            if (forced.test(account.id)) {
+                borrowUpTo(account, BigInteger.valueOf(-leg.amount()));
+            } else {
+                repay(account);
+            }
+        }
+        return null;
+    }
+
+    /** Both checks, for accounts of any kind. */
+    @Nullable
+    Reply obstacle(List<Leg> legs, Predicate<String> forced, List<Aid> aids) {
+        Reply unusable = unusable(legs, List.of(), aids);
+        return unusable != null ? unusable : unfunded(legs, forced, aids);
+    }
+
+    Recorded post(Cause cause, List<Leg> legs) {
+        Checks.invariant(Leg.balanced(legs), "a transaction sums to zero", legs);
+        long position = journal.lastPosition() + 1;
+        Account[] accounts = new Account[legs.size()];
+        Entry[] entries = new Entry[legs.size()];
+        for (int i = 0; i < entries.length; i++) {
+            Leg leg = legs.get(i);
+            accounts[i] = book.get(leg.account());
+            long back = accounts[i].lastPosition == 0 || leg.amount() == 0 ? 0 : position - accounts[i].lastPosition;
+            entries[i] = new Entry(leg.account(), leg.currency(), leg.amount(), back);
+        }
+        Recorded recorded = journal.append(cause, List.of(entries));
+        for (int i = 0; i < entries.length; i++) {
+            if (entries[i].amount() == 0) continue;
+            accounts[i].sums = accounts[i].sums.post(entries[i].amount());
+            history.extend(accounts[i], position, recorded.time());
+        }
+        return recorded;
+    }
+
+    Need need(Account account, long debit, BigInteger missing, boolean forced) {
+        HomeView home = account.isHome() ? book.view(account, account.sums.balance()) : null;
+        return new Need(account.id, debit, missing, forced, account.counters, home);
+    }
+
+    /** On a home: borrows from {@code owed:} until its rights reach an amount. */
+    void borrowUpTo(Account account, BigInteger rights) {
+        long amount = rights.subtract(account.rights()).min(LARGEST_REPAYMENT).max(BigInteger.ZERO).longValueExact();
+        if (amount == 0) return;
+        String owed = Accounts.owed(account.id);
+        if (book.find(owed) == null)
+            book.createHome(new AccountDefinition(owed, AccountKind.OWED, account.currency, 0, 0));
+        post(new Cause.Shortfall(), move(owed, account.id, account.currency, amount));
+        account.setHome(account.home().borrow(amount));
+        debts.put(account.key, new Rows.Present());
+    }
+
+    /** On a home: repays as much debt as its own rights allow. */
+    void repay(Account account) {
+        while (account.debt().signum() > 0 && account.rights().signum() > 0) {
+            long amount = account.debt().min(account.rights()).min(LARGEST_REPAYMENT).longValueExact();
+            post(new Cause.Repayment(), move(account.id, Accounts.owed(account.id), account.currency, amount));
+            account.setHome(account.home().repay(amount));
+            if (account.debt().signum() == 0) debts.delete(account.key);
+        }
+    }
+
+    static List<Leg> move(String from, String to, String currency, long amount) {
+        return List.of(new Leg(from, currency, -amount), new Leg(to, currency, amount));
+    }
+
+    static boolean provenShort(List<Aid> aids, String account, long debit) {
+        return aids.stream().anyMatch(aid -> aid instanceof Aid.Bound bound && bound.account().equals(account)
+                && bound.atMost().compareTo(BigInteger.valueOf(debit)) < 0);
+    }
+
+    private static boolean granted(List<Aid> aids, String account) {
+        return aids.stream().anyMatch(aid -> aid instanceof Aid.Grant && aid.account().equals(account));
+    }
+}

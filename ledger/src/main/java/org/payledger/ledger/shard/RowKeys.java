@@ -1,0 +1,103 @@
+package org.payledger.ledger.shard;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Move;
+
+/** The keys of each table's rows. They are big-endian, so that byte order is numeric order. */
+public final class RowKeys {
+    static final byte[] FIRST = new byte[0];
+    static final byte[] HEADER = {'h'};
+    static final byte[] TERRITORY = {'t'};
+    static final byte[] PACKED = {'p'};
+
+    private static final int POSITION_BYTES = 6;
+
+    private RowKeys() {}
+
+    static byte[] slot(int slot) {
+        return account(slot, "");
+    }
+
+    public static int slotOf(byte[] key) {
+        return ByteBuffer.wrap(key).getChar();
+    }
+
+    public static byte[] account(String id) {
+        return account(SlotMap.slotOf(id), id);
+    }
+
+    static byte[] account(int slot, String id) {
+        byte[] name = id.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(2 + name.length).putChar((char) slot).put(name).array();
+    }
+
+    public static String accountOf(byte[] key) {
+        return new String(key, 2, key.length - 2, StandardCharsets.UTF_8);
+    }
+
+    public static byte[] key(KeyHash key) {
+        return ByteBuffer.allocate(18).putChar((char) key.slot()).putLong(key.digest().high())
+                .putLong(key.digest().low()).array();
+    }
+
+    /** The time comes first, so that a new key's result is known to be absent from every older file. */
+    public static byte[] result(long claimTime, Digest key) {
+        return ByteBuffer.allocate(24).putLong(claimTime).putLong(key.high()).putLong(key.low()).array();
+    }
+
+    public static KeyHash keyOf(byte[] key) {
+        return new KeyHash(slotOf(key), digestOf(key));
+    }
+
+    static byte[] anomaly(boolean open, Digest digest) {
+        return ByteBuffer.allocate(17).put((byte) (open ? 0 : 1)).putLong(digest.high()).putLong(digest.low()).array();
+    }
+
+    /** The digest that a key ends with. */
+    public static Digest digestOf(byte[] key) {
+        ByteBuffer buffer = ByteBuffer.wrap(key, key.length - 16, 16);
+        return new Digest(buffer.getLong(), buffer.getLong());
+    }
+
+    public static byte[] position(long position) {
+        return ByteBuffer.allocate(POSITION_BYTES).putChar((char) (position >>> 32)).putInt((int) position).array();
+    }
+
+    /** The position that a key ends with. */
+    public static long positionOf(byte[] key) {
+        ByteBuffer buffer = ByteBuffer.wrap(key, key.length - POSITION_BYTES, POSITION_BYTES);
+        return (long) buffer.getChar() << 32 | Integer.toUnsignedLong(buffer.getInt());
+    }
+
+    /** A prefix, then a time, then a position. */
+    static byte[] timed(byte[] prefix, long time, long position) {
+        return ByteBuffer.allocate(prefix.length + Long.BYTES + POSITION_BYTES).put(prefix).putLong(time)
+                .put(position(position)).array();
+    }
+
+    /** What the keys of an account's marks start with. */
+    static byte[] marks(String account) {
+        return (account + '\0').getBytes(StandardCharsets.UTF_8);
+    }
+
+    static byte[] register(String name) {
+        return ('r' + name).getBytes(StandardCharsets.UTF_8);
+    }
+
+    static byte[] arrived(Move move) {
+        return timed(new byte[]{'a'}, move.started(), move.source());
+    }
+
+    static byte[] concat(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+    }
+
+    static boolean startsWith(byte[] key, byte[] prefix) {
+        return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+}

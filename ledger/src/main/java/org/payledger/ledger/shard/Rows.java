@@ -1,0 +1,51 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** One table's rows as values of one type. */
+record Rows<V>(Store store, Table table, Codec<V> codec) {
+    record Row<V>(byte[] key, V value) {}
+
+    /** @param next the key of the row after these, or empty */
+    record Page<V>(List<Row<V>> rows, byte[] next) {
+        <T> List<T> map(Function<Row<V>, T> mapper) {
+            return rows.stream().map(mapper).toList();
+        }
+    }
+
+    /** The value of a table whose keys say everything. */
+    record Present() {}
+
+    Rows(Store store, Table table, Class<V> type) {
+        this(store, table, Codec.of(type));
+    }
+
+    @Nullable
+    V get(byte[] key) {
+        byte[] value = store.get(table, key);
+        return value == null ? null : codec.decode(value);
+    }
+
+    void put(byte[] key, V value) {
+        store.put(table, key, codec.encode(value));
+    }
+
+    void delete(byte[] key) {
+        store.delete(table, key);
+    }
+
+    /** Up to {@code limit} rows, from a key to the first that is not {@code within}. */
+    Page<V> page(byte[] from, Predicate<byte[]> within, int limit) {
+        List<Row<V>> rows = new ArrayList<>();
+        store.scan(table, from, (key, value) -> within.test(key) && rows.add(new Row<>(key, codec.decode(value)))
+                && rows.size() <= limit);
+        return new Page<>(rows, rows.size() > limit ? rows.removeLast().key : RowKeys.FIRST);
+    }
+}

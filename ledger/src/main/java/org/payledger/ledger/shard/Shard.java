@@ -1,0 +1,251 @@
+package org.payledger.ledger.shard;
+
+import java.security.MessageDigest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+
+/**
+ * One replica of one shard. For each log entry, call {@link #begin}, {@link #apply} for each of its frames, then
+ * {@link #end}. Between entries, and only there, the store is consistent and {@link #read} may be called. If any of
+ * these throws, the replica must stop.
+ */
+public final class Shard {
+    private static final int DEBTORS_PER_SWEEP = 200;
+    private static final byte[] NO_REPLY = new byte[0];
+
+    private record Cut(long time, Runnable action) {}
+
+    private final Store store;
+    private final Header header;
+    private final Territory territory;
+    private final Journal journal;
+    private final AccountBook book;
+    private final Postings postings;
+    private final Spans spans;
+    private final Keys keys;
+    private final Holds holds;
+    private final Anomalies anomalies;
+    private final Payments payments;
+    private final EarlyFacts early;
+    private final Orders orders;
+    private final Moves moves;
+    private final KeyedOrders keyed;
+    private final AccountReads accounts;
+    private final Registers registers;
+    private final MessageDigest sha256 = Hashes.sha256();
+    private final Encoder replies = new Encoder(1 << 12);
+    private @Nullable Cut cut;
+
+    /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
+    public Shard(int number, LedgerRules rules, SlotMap genesis, Store store) {
+        this.store = store;
+        header = new Header(store);
+        territory = new Territory(number, genesis, store);
+        journal = new Journal(number, store, header);
+        book = new AccountBook(store, header, territory);
+        History history = new History(store, journal);
+        postings = new Postings(store, territory, book, journal, history);
+        spans = new Spans(rules, header, territory, book, postings);
+        keys = new Keys(store, rules, header);
+        holds = new Holds(store, header, book, journal);
+        anomalies = new Anomalies(number, store, rules, header, journal);
+        payments = new Payments(journal, postings, anomalies);
+        early = new EarlyFacts(store, header, anomalies);
+        orders = new Orders(book, journal, postings, holds, payments);
+        moves = new Moves(store, header, territory, book, postings, keys, early);
+        keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves);
+        accounts = new AccountReads(territory, book, history);
+        registers = new Registers(store);
+    }
+
+    /** Starts a log entry. The clock moves forward even if the leader's has gone back. */
+    public void begin(long leaderClockMicros) {
+        advanceTo(Math.max(header.clock + 1, leaderClockMicros));
+    }
+
+    /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
+    public byte[] apply(byte[] frame, boolean reply) {
+        Decoder in = new Decoder(frame);
+        long stamp = Frames.open(in);
+        if (stamp > header.clock) advanceTo(stamp);
+        if (reply) Frames.start(replies);
+        while (in.hasMore()) {
+            Reply answer = apply(Frames.COMMANDS.read(in));
+            if (reply) Frames.REPLIES.write(replies, answer);
+        }
+        return reply ? Frames.finish(replies, header.clock) : NO_REPLY;
+    }
+
+    public void end() {
+        for (Account debtor : book.debtors()) {
+            if (territory.owns(debtor.slot())) postings.repay(debtor);
+        }
+        book.save();
+        journal.endRun();
+        header.save();
+    }
+
+    /** Answers a frame of queries. */
+    public byte[] read(byte[] frame) {
+        Decoder in = new Decoder(frame);
+        Frames.open(in);
+        Frames.start(replies);
+        while (in.hasMore()) {
+            Query query = Frames.QUERIES.read(in);
+            Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : answer(query));
+        }
+        book.forget();
+        return Frames.finish(replies, header.clock);
+    }
+
+    public ShardStatus status() {
+        return new ShardStatus(header.clock, journal.lastPosition(), header.totals(), List.copyOf(header.openAnomalies),
+                header.parkedKeys, territory.shardsKnown());
+    }
+
+    /**
+     * Runs an action, on this replica only, at the last moment when its store holds nothing later than a time. Such
+     * states of all shards together are a consistent ledger. It replaces any earlier request.
+     *
+     * @return false if that moment has passed
+     */
+    public boolean cutAt(long timeMicros, Runnable action) {
+        if (header.clock > timeMicros) return false;
+        cut = new Cut(timeMicros, action);
+        return true;
+    }
+
+    private void advanceTo(long time) {
+        // Saving here too keeps the stored totals, and so each seal, the same on replicas that make no cut.
+        book.save();
+        journal.endRun();
+        if (cut != null && time > cut.time) {
+            header.save();
+            cut.action.run();
+            cut = null;
+        }
+        header.clock = time;
+        store.advance(time, Math.max(0, keys.horizon()));
+        journal.sealIfDue();
+    }
+
+    private Reply apply(Command command) {
+        return switch (command) {
+            case Command.ClaimKey claim -> keyed.claim(claim);
+            case Command.Execute execute -> {
+                spans.admit(execute.aids());
+                yield keyed.execute(execute);
+            }
+            case Command.Notify(TransactionId payment, Fact fact, List<Aid> aids) -> {
+                spans.admit(aids);
+                yield payments.notify(payment, fact, aids);
+            }
+            case Command.NotifyKey notify -> notifyKey(notify);
+            case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
+                spans.admit(aids);
+                yield territory.asHome(definition.id(), () -> orders.create(definition, aids));
+            }
+            case Command.NotifyUnknown(String id, Fact fact) -> anomalies.unknownPayment(id, fact);
+            case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {
+                early.unpark(RowKeys.key(key), facts, unmatched);
+                yield Reply.OK;
+            }
+            case Command.Join(String account, int shard) -> territory.asHome(account, () -> spans.join(account, shard));
+            case Command.Gather gather -> spans.gather(gather);
+            case Command.Ask ask -> territory.asHome(ask.need().account(), () -> spans.ask(ask));
+            case Command.Repay repay -> territory.asHome(repay.account(), () -> spans.repay(repay));
+            case Command.Retire(String account, Link link) -> spans.retire(account, link);
+            case Command.Freeze(String id, Reply.Part part) -> territory.asHome(id, () -> spans.freeze(id, part));
+            case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);
+            case Command.Tick _ -> {
+                holds.expireDue();
+                book.save();
+                yield new Reply.Status(status());
+            }
+            case Command.FlagOverdue flag -> anomalies.flagOverdue(flag);
+            case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
+            case Command.SetRegister set -> registers.set(set);
+            case Command.BeginMove begin -> moves.begin(begin);
+            case Command.Pack(Move move, byte[] cursor) -> moves.during(move, () -> moves.pack(move, cursor));
+            case Command.Unpack(Move move, List<Parcel> parcels) -> moves.unpack(move, parcels);
+            case Command.Own(Move move) -> moves.own(move);
+            case Command.EndMove(Move move) -> moves.during(move, moves::end);
+        };
+    }
+
+    private Reply notifyKey(Command.NotifyKey notify) {
+        spans.admit(notify.aids());
+        KeyHash key = KeyHash.of(sha256, notify.key());
+        return switch (keyed.find(key, notify.claimTime())) {
+            case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment -> {
+                Reply reply = payments.apply(found, notify.fact(), notify.aids());
+                // Aids are for the executing shard alone, so they come only with the claim's time.
+                yield reply instanceof Reply.Ok || notify.claimTime() != 0 ? reply : keyed.claimed(key);
+            }
+            case Reply.Found _,Reply.Refused _ -> anomalies.unmatched(notify.key(), notify.fact());
+            case Reply.Absent _ -> {
+                early.park(RowKeys.key(key), new Parked(notify.key(), header.clock, List.of(notify.fact())));
+                yield new Reply.Kept();
+            }
+            case Reply elsewhere -> elsewhere;
+        };
+    }
+
+    private Reply answer(Query query) {
+        return switch (query) {
+            case Query.HomeOf(String id, long asOf) -> territory.asHome(id, () -> accounts.home(id, asOf));
+            case Query.PartOf(String id) -> spans.part(id);
+            case Query.Find(TransactionId id) -> {
+                Recorded found = journal.find(id);
+                yield found == null ? Reply.ABSENT : new Reply.Found(journal.track(found));
+            }
+            case Query.FindKey(KeyHash key, long claimTime) -> keyed.find(key, claimTime);
+            case Query.BalanceAt(String id, long asOf) -> accounts.balanceAt(id, asOf);
+            case Query.Homes homes -> accounts.homes(homes);
+            case Query.Entries entries -> accounts.entries(entries);
+            case Query.Records(long position, long time, int limit) ->
+                new Reply.Transactions(journal.after(position, time, limit));
+            case Query.Timeline(TransactionId id) -> {
+                Recorded found = journal.find(id);
+                yield new Reply.Transactions(found == null ? List.of() : journal.timeline(found));
+            }
+            case Query.Status _ -> new Reply.Status(status());
+            case Query.Anomalies list -> anomalies.list(list);
+            case Query.GetRegister(String name) -> new Reply.Value(registers.get(name));
+            case Query.Debtors(byte[] cursor) -> {
+                Rows.Page<Rows.Present> page = postings.debts.page(cursor, _ -> true, DEBTORS_PER_SWEEP);
+                yield new Reply.Names(page.map(row -> RowKeys.accountOf(row.key())), page.next());
+            }
+            case Query.IdleParts(byte[] cursor) -> spans.idleParts(cursor);
+            case Query.ParkedKeys(byte[] cursor) -> early.sweep(cursor);
+            case Query.Overdue _ -> anomalies.overdue();
+            case Query.Claims(Move move, byte[] cursor) -> moves.during(move, () -> moves.claims(move, cursor));
+            case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(cursor));
+            case Query.Leaving _ -> moves.leaving();
+        };
+    }
+}

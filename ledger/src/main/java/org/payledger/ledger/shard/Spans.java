@@ -1,0 +1,201 @@
+package org.payledger.ledger.shard;
+
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Need;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Sums;
+
+/** A shard's side of opening and retiring parts, and of moving rights between a part and its home. */
+final class Spans {
+    private static final int ROWS_PER_SWEEP = 1000;
+
+    private final LedgerRules rules;
+    private final Header header;
+    private final Territory territory;
+    private final AccountBook book;
+    private final Postings postings;
+
+    Spans(LedgerRules rules, Header header, Territory territory, AccountBook book, Postings postings) {
+        this.rules = rules;
+        this.header = header;
+        this.territory = territory;
+        this.book = book;
+        this.postings = postings;
+    }
+
+    /** Applies the openings and counters among a command's aids, in the same log record as the command itself. */
+    void admit(List<Aid> aids) {
+        for (Aid aid : aids) {
+            Account account = book.find(aid.account());
+            switch (aid) {
+                case Aid.Opening opening -> open(account, opening);
+                case Aid.Yield yielded -> {
+                    if (account != null && account.isHome()) receive(account, yielded.shard(), yielded.counters());
+                }
+                case Aid.Grant grant -> {
+                    if (account != null && !account.isHome()) account.receive(grant.counters());
+                }
+                case Aid.Unknown _,Aid.Bound _ -> {
+                }
+            }
+        }
+    }
+
+    Reply join(String id, int shard) {
+        Account home = book.findOrBuiltIn(id);
+        if (home == null) return new Reply.Aided(new Aid.Unknown(id));
+        if (shard == territory.shard) return Reply.LATER;
+        Link old = book.link(home, shard);
+        Link link = old == null
+                ? new Link(shard, 1, Counters.ZERO, null)
+                : new Link(shard, old.epoch() + 1, old.counters(), null);
+        book.setLink(home, link);
+        return new Reply.Aided(new Aid.Opening(id, home.kind, home.currency, link.counters().era(), link.epoch()));
+    }
+
+    Reply gather(Command.Gather gather) {
+        Account part = book.find(gather.account());
+        if (part != null && !part.isHome()) {
+            part.receive(gather.home());
+            part.counters = part.counters.give(part.rights().min(gather.wanted()).max(BigInteger.ZERO));
+        }
+        return part(gather.account());
+    }
+
+    Reply ask(Command.Ask ask) {
+        admit(ask.aids());
+        Need need = ask.need();
+        Account home = book.get(need.account());
+        Link link = receive(home, ask.shard(), need.counters());
+        if (link == null || link.frozen() != null || link.counters().era() != need.counters().era()) return Reply.LATER;
+        if (!need.forced()) postings.repay(home);
+
+        // A gather may have taken rights from the asker since it counted what it lacks.
+        BigInteger taken = link.counters().received().subtract(need.counters().given());
+        BigInteger wanted = need.missing().add(taken).max(BigInteger.ZERO);
+        // Rights already on their way may be a lost grant, which is enough, or meant for a rival debit, which is not.
+        BigInteger least = wanted.subtract(need.counters().dueFrom(link.counters())).max(BigInteger.ZERO);
+        if (Postings.provenShort(ask.aids(), home.id, need.debit())) {
+            if (!need.forced()) return new Reply.Aided(bound(ask.aids(), home.id));
+            postings.borrowUpTo(home, wanted);
+        }
+        BigInteger missing = least.add(need.forced() ? BigInteger.ZERO : home.debt()).subtract(home.rights());
+        if (missing.signum() > 0) {
+            return new Reply.Lacking(territory.shard,
+                    List.of(postings.need(home, need.debit(), missing, need.forced())));
+        }
+        Counters counters = link.counters().give(wanted.min(home.rights()));
+        book.setLink(home, link.with(counters));
+        return new Reply.Aided(new Aid.Grant(home.id, counters));
+    }
+
+    Reply repay(Command.Repay repay) {
+        admit(repay.aids());
+        Account home = book.get(repay.account());
+        postings.repay(home);
+        boolean worthGathering = home.debt().signum() > 0 && home.atHome().activeLinks() > 0 && repay.aids().isEmpty();
+        return worthGathering
+                ? new Reply.Lacking(territory.shard, List.of(postings.need(home, 0, home.debt(), false)))
+                : Reply.OK;
+    }
+
+    Reply retire(String id, Link link) {
+        Account part = book.find(id);
+        if (part == null || !idle(part.row()) || part.counters.era() != link.counters().era()) return Reply.ABSENT;
+        AccountRow.Away away = (AccountRow.Away) part.role;
+        part.role = new AccountRow.Away(AccountRow.Phase.RETIRING, Math.max(away.epoch(), link.epoch()), away.since());
+        part.receive(link.counters());
+        part.counters = part.counters.give(part.rights());
+        return part(id);
+    }
+
+    /** Succeeds only if the home has neither reopened the part nor given it rights since it retired. */
+    Reply freeze(String id, Reply.Part part) {
+        Account home = book.get(id);
+        Link link = receive(home, part.shard(), part.counters());
+        if (link == null || link.epoch() != part.epoch() || !link.counters().equals(part.counters().mirrored())) {
+            return Reply.ABSENT;
+        }
+        book.setLink(home,
+                new Link(link.shard(), link.epoch(), link.counters(), new Link.Frozen(part.sums(), part.lastTime())));
+        return Reply.OK;
+    }
+
+    Reply rest(String id, long epoch) {
+        Account part = book.get(id);
+        if (part.role instanceof AccountRow.Away(AccountRow.Phase phase, long current, long since)
+                && phase == AccountRow.Phase.RETIRING && current == epoch) {
+            part.role = new AccountRow.Away(AccountRow.Phase.RETIRED, epoch, since);
+        }
+        return Reply.OK;
+    }
+
+    Reply part(String id) {
+        Account part = book.find(id);
+        if (part == null) return new Reply.Part(territory.shard, Sums.ZERO, Counters.ZERO, 0, 0);
+        return part.role instanceof AccountRow.Away away
+                ? new Reply.Part(territory.shard, part.sums, part.counters, away.epoch(), part.lastTime)
+                : new Reply.Part(territory.shard, part.sums, new Counters(-1, BigInteger.ZERO, BigInteger.ZERO), 0, 0);
+    }
+
+    /** Looks through some of the parts whose homes are elsewhere. */
+    Reply idleParts(byte[] cursor) {
+        int slot = cursor.length == 0 ? 0 : RowKeys.slotOf(cursor);
+        boolean owned = territory.owns(slot);
+        int start = owned ? territory.endOfRange(slot) : slot;
+        int end = start;
+        while (end < SlotMap.SLOTS && !territory.owns(end)) {
+            end = territory.endOfRange(end);
+        }
+        int endSlot = end;
+        Rows.Page<AccountRow> page = book.rows.page(owned ? RowKeys.slot(start) : cursor,
+                key -> RowKeys.slotOf(key) < endSlot, ROWS_PER_SWEEP);
+        return new Reply.Names(
+                page.rows().stream().filter(row -> idle(row.value())).map(row -> RowKeys.accountOf(row.key())).toList(),
+                page.next().length > 0 || end == SlotMap.SLOTS ? page.next() : RowKeys.slot(end));
+    }
+
+    private boolean idle(AccountRow row) {
+        return row.role() instanceof AccountRow.Away away && away.phase() != AccountRow.Phase.RETIRED
+                && (row.kind() == AccountKind.CUSTOMER || row.kind() == AccountKind.MERCHANT)
+                && row.sums().held().signum() == 0
+                && header.clock - Math.max(away.since(), row.lastTime()) > rules.idleMicros();
+    }
+
+    private void open(@Nullable Account part, Aid.Opening opening) {
+        AccountRow.Away open = new AccountRow.Away(AccountRow.Phase.OPEN, opening.epoch(), header.clock);
+        if (part == null) {
+            book.create(opening.account(), opening.kind(), opening.currency(), open);
+        } else if (part.role instanceof AccountRow.Away away && part.counters.era() == opening.era()
+                && away.epoch() < opening.epoch()) {
+            part.role = open;
+        }
+    }
+
+    /** On a home: takes in a part's counters, and returns its link. */
+    private @Nullable Link receive(Account home, int shard, Counters part) {
+        Link link = book.link(home, shard);
+        if (link == null) return null;
+        BigInteger due = link.counters().dueFrom(part);
+        if (due.signum() == 0) return link;
+        Link received = link.with(link.counters().receive(due));
+        book.setLink(home, received);
+        return received;
+    }
+
+    /** The lowest bound among the aids. */
+    private static Aid bound(List<Aid> aids, String account) {
+        return aids.stream().filter(aid -> aid instanceof Aid.Bound && aid.account().equals(account))
+                .min(Comparator.comparing(aid -> ((Aid.Bound) aid).atMost())).orElseThrow();
+    }
+}

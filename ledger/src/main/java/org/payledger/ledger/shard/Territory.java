@@ -1,0 +1,67 @@
+package org.payledger.ledger.shard;
+
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** The slots that this shard owns, and where it last knew the others to be. */
+final class Territory {
+    private record Stored(SlotMap map, @Nullable Move leaving) {}
+
+    final int shard;
+
+    private final Rows<Stored> rows;
+    private Stored state;
+
+    Territory(int shard, SlotMap genesis, Store store) {
+        this.shard = shard;
+        rows = new Rows<>(store, Table.REGISTERS, Stored.class);
+        state = Objects.requireNonNullElse(rows.get(RowKeys.TERRITORY), new Stored(genesis, null));
+    }
+
+    boolean owns(int slot) {
+        return state.map.shardOf(slot) == shard;
+    }
+
+    Reply moved(int slot) {
+        return new Reply.Moved(state.map.shardOf(slot));
+    }
+
+    /** Answers as an account's home, or says where that is. */
+    Reply asHome(String account, Supplier<Reply> answer) {
+        int slot = SlotMap.slotOf(account);
+        return owns(slot) ? answer.get() : moved(slot);
+    }
+
+    int shardsKnown() {
+        return state.map.shards();
+    }
+
+    int endOfRange(int slot) {
+        return state.map.endOfRange(slot);
+    }
+
+    @Nullable
+    Move leaving() {
+        return state.leaving;
+    }
+
+    void setLeaving(@Nullable Move move) {
+        save(new Stored(state.map, move));
+    }
+
+    /** Records that the slots are now the target's. */
+    void reassign(Move move) {
+        save(new Stored(state.map.assign(move.from(), move.to(), move.target()), state.leaving));
+    }
+
+    private void save(Stored next) {
+        state = next;
+        rows.put(RowKeys.TERRITORY, next);
+    }
+}
