@@ -2,15 +2,17 @@ package org.payledger.tools.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.payledger.client.Json;
 import org.payledger.tools.load.Response;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.ObjectReader;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * The answer to a single request or to one item of a batch.
@@ -19,49 +21,67 @@ import tools.jackson.databind.ObjectReader;
  * @param digest a hash of the body's bytes; 0 for an item of a batch
  */
 record Answer(int status, boolean replayed, boolean resent, int digest, Body body) {
-    private static final ObjectReader READER = Json.MAPPER.reader()
-            .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
-    private static final ObjectReader BODY = READER.forType(Body.class);
-    private static final ObjectReader BATCH = READER.forType(Batch.class);
-
-    /** The checked fields of every kind of body: a payment, a transfer, an account or a problem. */
-    record Body(@Nullable String id, @Nullable String status, @Nullable String customer, @Nullable String merchant,
-            @Nullable String from, @Nullable String to, long amount, long fee, @Nullable String currency,
-            @Nullable String created, long amountRefunded, long amountDisputed, @Nullable List<Entry> entries,
-            @Nullable Long balance, @Nullable String code, @Nullable String detail) {
-        static Body unreadable(String detail) {
-            return new Body(null, null, null, null, null, null, 0, 0, null, null, 0, 0, null, null, null, detail);
-        }
-    }
-
-    record Entry(String account, long amount) {}
-
-    record Item(int status, boolean replayed, @Nullable Body body) {}
-
-    record Batch(@Nullable List<Item> results) {}
+    private static final JsonFactory JSON = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
+    private static final int UNREADABLE = -1;
+    private static final int QUOTED_BYTES = 300;
 
     static Answer of(Response response) {
-        Body body;
-        try {
-            body = BODY.readValue(response.body());
+        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), response.body())) {
+            if (json.nextToken() != JsonToken.START_OBJECT) return unreadable(response);
+            return new Answer(response.status(), response.replayed(), response.attempts() > 1,
+                    Arrays.hashCode(response.body()), Body.read(json));
         } catch (JacksonException _) {
-            body = Body.unreadable(response.text());
+            return unreadable(response);
         }
-        return new Answer(response.status(), response.replayed(), response.attempts() > 1,
-                Arrays.hashCode(response.body()), body);
     }
 
     /** The items of a batch's answer; if it failed as a whole, that failure for each. */
-    static List<Item> items(Response response, int expected) {
-        String problem = "a batch of " + expected + " answered ";
-        try {
-            List<Item> results = response.status() == 200 ? BATCH.<Batch>readValue(response.body()).results() : null;
-            if (results != null && results.size() == expected) return results;
-        } catch (JacksonException e) {
-            problem = e.getOriginalMessage() + " in " + problem;
+    static List<Answer> ofBatch(Response response, int size) {
+        List<Answer> items = new ArrayList<>(size);
+        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), response.body())) {
+            json.nextToken();
+            for (String name = json.nextName(); name != null; name = json.nextName()) {
+                if (json.nextToken() == JsonToken.START_ARRAY && name.equals("results")) {
+                    while (json.nextToken() == JsonToken.START_OBJECT) {
+                        items.add(item(json, response.attempts() > 1));
+                    }
+                } else {
+                    json.skipChildren();
+                }
+            }
+        } catch (JacksonException _) {
+            items.clear();
         }
-        String start = new String(response.body(), 0, Math.min(300, response.body().length), UTF_8);
-        return Collections.nCopies(expected,
-                new Item(-1, false, Body.unreadable(problem + response.status() + " " + start)));
+        return response.status() == 200 && items.size() == size
+                ? items
+                : Collections.nCopies(size, unreadable(response));
+    }
+
+    private static Answer item(JsonParser json, boolean resent) {
+        int status = UNREADABLE;
+        boolean replayed = false;
+        Body body = Body.NONE;
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            JsonToken value = json.nextToken();
+            switch (name) {
+                case "status" -> status = json.getIntValue();
+                case "replayed" -> replayed = json.getBooleanValue();
+                case "body" -> body = value == JsonToken.START_OBJECT ? Body.read(json) : Body.NONE;
+                default -> json.skipChildren();
+            }
+        }
+        return new Answer(status, replayed, resent, 0, body);
+    }
+
+    private static Answer unreadable(Response response) {
+        Body body = new Body();
+        body.detail = response.status() + " "
+                + new String(response.body(), 0, Math.min(QUOTED_BYTES, response.body().length), UTF_8);
+        return new Answer(UNREADABLE, false, false, 0, body);
+    }
+
+    Answer asResent() {
+        return new Answer(status, replayed, true, digest, body);
     }
 }

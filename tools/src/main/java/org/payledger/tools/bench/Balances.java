@@ -13,8 +13,8 @@ record Balances(Population population, Mismatches mismatches, boolean shared) {
             Books.Range range = shared && population.isBuiltIn(account)
                     ? new Books.Range(0, Long.MAX_VALUE)
                     : population.endRead(account, start);
-            Long balance = answer.body().balance();
-            if (answer.status() != 200 || !id.equals(answer.body().id()) || balance == null || balance < range.least()
+            long balance = answer.body().balance;
+            if (answer.status() != 200 || !id.equals(answer.body().id) || balance < range.least()
                     || balance > range.most()) {
                 mismatches.add("expected " + id + " to hold " + range.least()
                         + (range.most() > range.least() ? " to " + range.most() : "")

@@ -40,24 +40,23 @@ final class Payment {
     }
 
     /** Whether the body is this payment, exactly as the first {@code facts} of its fate leave it. */
-    boolean matches(Answer.Body body, int facts, String customerId, String merchantId, String currency) {
+    boolean matches(Body body, int facts, String customerId, String merchantId, String currency) {
         Standing standing = standing(facts);
-        return id.equals(body.id()) && customerId.equals(body.customer()) && merchantId.equals(body.merchant())
-                && amount == body.amount() && fee == body.fee() && currency.equals(body.currency())
-                && body.created() != null && createdDigest == body.created().hashCode()
-                && standing.status().equals(body.status()) && standing.amountRefunded(amount) == body.amountRefunded()
-                && standing.amountDisputed(amount) == body.amountDisputed()
-                && standing.split(amount, fee).equals(split(body.entries(), customerId, merchantId));
+        return !id.isEmpty() && id.equals(body.id) && customerId.equals(body.from) && merchantId.equals(body.to)
+                && amount == body.amount && fee == body.fee && currency.equals(body.currency)
+                && !body.created.isEmpty() && createdDigest == body.created.hashCode()
+                && standing.status().equals(body.status) && standing.amountRefunded(amount) == body.refunded
+                && standing.amountDisputed(amount) == body.disputed
+                && standing.split(amount, fee).equals(split(body.entries, customerId, merchantId));
     }
 
-    private static Standing.@Nullable Split split(@Nullable List<Answer.Entry> entries, String customerId,
+    private static Standing.@Nullable Split split(List<Body.Entry> entries, String customerId,
             String merchantId) {
-        if (entries == null) return null;
         long customer = 0;
         long merchant = 0;
         long fees = 0;
         long disputes = 0;
-        for (Answer.Entry entry : entries) {
+        for (Body.Entry entry : entries) {
             if (entry.account().equals(customerId)) customer += entry.amount();
             else if (entry.account().equals(merchantId)) merchant += entry.amount();
             else if (entry.account().startsWith("fees:")) fees += entry.amount();

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,6 @@ final class Sender {
     static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final long LINGER_MILLIS = 2;
     private static final long RESEND_MILLIS = 20;
-    private static final Answer.Body NO_BODY = Answer.Body.unreadable("no body");
 
     private record Item<T>(T content, Consumer<Answer> done, long giveUpNanos, boolean resent) {}
 
@@ -108,18 +106,15 @@ final class Sender {
 
         private void answer(List<Item<T>> batch, Response response) {
             resends += (long) batch.size() * (response.attempts() - 1);
-            List<Answer.Item> results = Answer.items(response, batch.size());
+            List<Answer> results = Answer.ofBatch(response, batch.size());
             List<Item<T>> again = new ArrayList<>();
             for (int i = 0; i < batch.size(); i++) {
                 Item<T> item = batch.get(i);
-                Answer.Item result = results.get(i);
+                Answer result = results.get(i);
                 if (Response.retryable(result.status()) && System.nanoTime() - item.giveUpNanos() < 0) {
                     again.add(new Item<>(item.content(), item.done(), item.giveUpNanos(), true));
                 } else {
-                    item.done()
-                            .accept(new Answer(result.status(), result.replayed(),
-                                    item.resent() || response.attempts() > 1, 0,
-                                    Objects.requireNonNullElse(result.body(), NO_BODY)));
+                    item.done().accept(item.resent() ? result.asResent() : result);
                 }
             }
             resends += again.size();

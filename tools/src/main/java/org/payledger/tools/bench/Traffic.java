@@ -6,7 +6,6 @@ import java.net.URLEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.payledger.tools.processor.model.Charge;
@@ -104,9 +103,9 @@ final class Traffic {
         book(payment, NOTHING, split, false);
         meter.sent(kind);
         sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
-            payment.id = Objects.requireNonNullElse(answer.body().id(), "");
+            payment.id = answer.body().id;
             payment.bytesDigest = answer.digest();
-            payment.createdDigest = Objects.hashCode(answer.body().created());
+            payment.createdDigest = answer.body().created.hashCode();
             if (isFirstSuccess(answer)
                     && payment.matches(answer.body(), 0, customerId, merchantId, workload.currency())) {
                 book(payment, NOTHING, split, true);
@@ -234,9 +233,9 @@ final class Traffic {
         book(account, change, false);
         meter.sent(kind);
         sender.post("/v1/transfers", newKey(population.id(account)), json, answer -> {
-            Answer.Body body = answer.body();
-            if (isFirstSuccess(answer) && from.equals(body.from()) && to.equals(body.to())
-                    && body.amount() == Math.abs(change)) {
+            Body body = answer.body();
+            if (isFirstSuccess(answer) && from.equals(body.from) && to.equals(body.to)
+                    && body.amount == Math.abs(change)) {
                 book(account, change, true);
             } else {
                 mismatches.add("expected a new transfer " + json, answer);

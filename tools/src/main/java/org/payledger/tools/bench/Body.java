@@ -1,0 +1,84 @@
+package org.payledger.tools.bench;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * The checked fields of a payment, a transfer, an account or a problem. Absent text is empty, and an absent number is
+ * {@link #ABSENT}. It is read from tokens, because binding it to a record took half of the generator's time.
+ */
+final class Body {
+    static final long ABSENT = Long.MIN_VALUE;
+    static final Body NONE = new Body();
+
+    record Entry(String account, long amount) {}
+
+    String id = "";
+    String status = "";
+    /** A payment's customer, or a transfer's source. */
+    String from = "";
+    /** A payment's merchant, or a transfer's destination. */
+    String to = "";
+    String currency = "";
+    String created = "";
+    String detail = "";
+    long amount = ABSENT;
+    long fee = ABSENT;
+    long refunded = ABSENT;
+    long disputed = ABSENT;
+    long balance = ABSENT;
+    final List<Entry> entries = new ArrayList<>(4);
+
+    /** Reads the object whose opening brace is the current token. */
+    static Body read(JsonParser json) {
+        Body body = new Body();
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            json.nextToken();
+            switch (name) {
+                case "id" -> body.id = json.getString();
+                case "status" -> body.status = json.getString();
+                case "customer", "from" -> body.from = json.getString();
+                case "merchant", "to" -> body.to = json.getString();
+                case "currency" -> body.currency = json.getString();
+                case "created" -> body.created = json.getString();
+                case "detail" -> body.detail = json.getString();
+                case "amount" -> body.amount = json.getLongValue();
+                case "fee" -> body.fee = json.getLongValue();
+                case "amount_refunded" -> body.refunded = json.getLongValue();
+                case "amount_disputed" -> body.disputed = json.getLongValue();
+                case "balance" -> body.balance = json.getLongValue();
+                case "entries" -> {
+                    while (json.nextToken() == JsonToken.START_OBJECT) {
+                        body.entries.add(entry(json));
+                    }
+                }
+                default -> json.skipChildren();
+            }
+        }
+        return body;
+    }
+
+    private static Entry entry(JsonParser json) {
+        String account = "";
+        long amount = ABSENT;
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+            json.nextToken();
+            switch (name) {
+                case "account" -> account = json.getString();
+                case "amount" -> amount = json.getLongValue();
+                default -> json.skipChildren();
+            }
+        }
+        return new Entry(account, amount);
+    }
+
+    @Override
+    public String toString() {
+        if (!detail.isEmpty()) return detail;
+        if (balance != ABSENT) return id + " holding " + balance;
+        return String.join(" ", id, status, from, "to", to, amount + " " + currency, "fee " + fee, "created " + created,
+                "refunded " + refunded, "disputed " + disputed, entries.toString());
+    }
+}
