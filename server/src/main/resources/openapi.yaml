@@ -196,6 +196,7 @@ paths:
                   id: {type: string}
                   payment: {type: string}
                   amount: {type: integer}
+                  metadata: {$ref: '#/components/schemas/Metadata'}
                   transaction: {type: string}
                   created: {$ref: '#/components/schemas/Time'}
         default: {$ref: '#/components/responses/Problem'}
@@ -303,7 +304,7 @@ paths:
                 merchant: {$ref: '#/components/schemas/AccountId'}
                 amount: {$ref: '#/components/schemas/Amount'}
                 currency: {$ref: '#/components/schemas/Currency'}
-                expires_in: {type: integer, minimum: 1, maximum: 31536000, default: 604800, description: Seconds.}
+                expires_in: {type: integer, minimum: 1, maximum: 31622400, default: 604800, description: Seconds.}
                 metadata: {$ref: '#/components/schemas/Metadata'}
       responses:
         '201': {$ref: '#/components/responses/Hold'}
@@ -723,7 +724,8 @@ components:
         credit_limit: {$ref: '#/components/schemas/AmountOrZero'}
     Account:
       type: object
-      required: [id, kind, currency, balance, held, owed, available, credit_limit, sub_accounts]
+      description: A read with `as_of` has that time in place of `held`, `owed` and `available`.
+      required: [id, kind, currency, balance, credit_limit, sub_accounts]
       properties:
         id: {type: string}
         kind: {enum: [customer, merchant, fees, funding, disputes, owed]}
@@ -733,7 +735,8 @@ components:
         owed: {type: integer, description: Debt that later funds repay first.}
         available: {type: integer, description: balance + credit_limit - held - owed}
         credit_limit: {type: integer}
-        sub_accounts: {type: integer, description: How many shards hold a part of it.}
+        sub_accounts: {type: integer, description: How many shards hold a part of it now.}
+        as_of: {$ref: '#/components/schemas/Time'}
     NewPayment:
       type: object
       additionalProperties: false

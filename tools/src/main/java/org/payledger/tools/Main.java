@@ -6,6 +6,7 @@ import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.bench.BenchCommand;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.export.ExportCommand;
+import org.payledger.tools.keys.KeysCommand;
 import org.payledger.tools.lookup.ExceptionsCommand;
 import org.payledger.tools.lookup.PaymentsCommand;
 import org.payledger.tools.lookup.ShowCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
         ExceptionsCommand.class,
         SnapshotCommand.class,
         ExportCommand.class,
+        KeysCommand.class,
         BenchCommand.class,
         HelpCommand.class,
         ReconcileCommand.class,

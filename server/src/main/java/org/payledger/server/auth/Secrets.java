@@ -1,20 +1,25 @@
 package org.payledger.server.auth;
 
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.payledger.ledger.model.Hashes;
 
 /** Makes credentials. */
 public final class Secrets {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final String API_KEY_PREFIX = "plk_";
+    private static final int API_KEY_BYTES = 24;
 
     private Secrets() {}
 
     public static String newApiKey() {
-        return "plk_" + HexFormat.of().formatHex(random(24));
+        return API_KEY_PREFIX + HexFormat.of().formatHex(random(API_KEY_BYTES));
+    }
+
+    static boolean looksLikeApiKey(String text) {
+        return text.startsWith(API_KEY_PREFIX) && text.length() == API_KEY_PREFIX.length() + 2 * API_KEY_BYTES;
     }
 
     public static String newWebhookSecret() {
@@ -23,12 +28,7 @@ public final class Secrets {
 
     /** What is stored in place of an API key. Keys are long and random, so a fast unsalted hash is enough. */
     public static String hash(String apiKey) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(apiKey.getBytes(StandardCharsets.UTF_8));
-            return HexFormat.of().formatHex(digest);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return HexFormat.of().formatHex(Hashes.sha256().digest(apiKey.getBytes(StandardCharsets.UTF_8)));
     }
 
     private static byte[] random(int length) {

@@ -7,8 +7,8 @@ public interface Authenticator {
     /** What the key grants by this node's present knowledge: {@link Permission#PUBLIC} if it is unknown. */
     Permission permissionOf(String key);
 
-    /** Completes once this node knows of the keys created before the call, or has given up trying. */
-    default CompletableFuture<?> refresh() {
+    /** Completes once this node knows the key, if it exists. Fails if that cannot be told now. */
+    default CompletableFuture<?> lookFor(String key) {
         return CompletableFuture.completedFuture(true);
     }
 

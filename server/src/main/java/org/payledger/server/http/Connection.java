@@ -148,7 +148,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void dispatch(Exchange exchange) {
-        Request request = new Request(exchange.head, exchange.parameter, exchange.takeBody(), loop);
+        Request request = new Request(exchange, exchange.takeBody(), loop);
         guard.admit(exchange.endpoint.route(), request).whenComplete((response, failure) -> {
             Response answer = failure == null ? response : Problem.of(failure).response();
             if (channel.eventLoop().inEventLoop()) {

@@ -27,18 +27,22 @@ final class Guard {
         Permission granted = granted(header);
         if (granted != Permission.PUBLIC) return call(route, request, granted);
         // The key may have been created a moment ago, through another node.
-        return authenticator.refresh().thenComposeAsync(_ -> call(route, request, granted(header)),
+        return authenticator.lookFor(keyIn(header)).thenComposeAsync(_ -> call(route, request, granted(header)),
                 request.eventLoop());
     }
 
     private Permission granted(String header) {
         long generation = authenticator.generation();
         if (generation != lastGeneration || !isLast(header)) {
-            lastGranted = authenticator.permissionOf(header.substring(SCHEME.length()).strip());
+            lastGranted = authenticator.permissionOf(keyIn(header));
             lastHeader = header;
             lastGeneration = generation;
         }
         return lastGranted;
+    }
+
+    private static String keyIn(String header) {
+        return header.substring(SCHEME.length()).strip();
     }
 
     /** Takes the same time wherever the headers differ, since callers behind a proxy share its connections. */

@@ -24,7 +24,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 
 /** A listening socket and its connections. It borrows the event loops, and leaves them running when it closes. */
 public final class HttpServer implements AutoCloseable {
@@ -50,12 +52,14 @@ public final class HttpServer implements AutoCloseable {
     private final Future<?> sweeper;
 
     /** Binds the address, or throws the reason why it could not. */
-    public HttpServer(Listener listener, Routes routes, Authenticator authenticator, MeterRegistry registry) {
+    public HttpServer(Listener listener, Routes routes, Function<EventLoop, Gateway> gateways,
+            Authenticator authenticator, MeterRegistry registry) {
         this.listener = listener;
         this.router = new Router(routes, registry);
         this.authenticator = authenticator;
         for (EventExecutor executor : listener.workers()) {
-            loops.put(executor, new Loop((EventLoop) executor, listener.limits().inFlightBytes()));
+            EventLoop loop = (EventLoop) executor;
+            loops.put(loop, new Loop(loop, gateways.apply(loop), listener.limits().inFlightBytes()));
         }
         Gauge.builder("payledger.http.connections", connections, ChannelGroup::size)
                 .description("Open client connections").register(registry);

@@ -3,23 +3,30 @@ package org.payledger.server.http;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.payledger.ledger.gateway.Gateway;
 
 /** What the connections of one event loop share. Only that loop changes it. */
 final class Loop {
     private final EventLoop eventLoop;
+    private final Gateway gateway;
     private final int budgetBytes;
     private final Queue<Connection> answered = new ArrayDeque<>();
     private final Runnable sendAnswers = this::sendAnswers;
     private boolean sendScheduled;
     private int inFlightBytes;
 
-    Loop(EventLoop eventLoop, int budgetBytes) {
+    Loop(EventLoop eventLoop, Gateway gateway, int budgetBytes) {
+        this.gateway = gateway;
         this.eventLoop = eventLoop;
         this.budgetBytes = budgetBytes;
     }
 
     EventLoop eventLoop() {
         return eventLoop;
+    }
+
+    Gateway gateway() {
+        return gateway;
     }
 
     /** May be stale when read from another thread. */

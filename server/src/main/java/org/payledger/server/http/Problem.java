@@ -2,6 +2,7 @@ package org.payledger.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
+import org.payledger.ledger.gateway.Invalid;
 import org.payledger.ledger.gateway.Unavailable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ public final class Problem extends CompletionException implements Json.Body {
             case Problem problem -> problem;
             case Unavailable e when e.overloaded() -> overloaded(String.valueOf(e.getMessage()));
             case Unavailable e -> unavailable(String.valueOf(e.getMessage()));
+            case Invalid e -> invalid(String.valueOf(e.getMessage()));
             case CompletionException e when e.getCause() != null -> of(e.getCause());
             default -> {
                 LOG.error("A request failed unexpectedly", failure);

@@ -31,8 +31,12 @@ public final class Query {
 
     public int integer(String name, int min, int max, int ifAbsent) {
         String text = get(name);
-        if (text == null) return ifAbsent;
-        boolean digits = text.length() <= 10 && text.chars().allMatch(c -> c >= '0' && c <= '9');
+        return text == null ? ifAbsent : integer(name, text, min, max);
+    }
+
+    /** Reads a number from a query or a path. */
+    public static int integer(String name, String text, int min, int max) {
+        boolean digits = !text.isEmpty() && text.length() <= 10 && text.chars().allMatch(c -> c >= '0' && c <= '9');
         long number = digits ? Long.parseLong(text) : Long.MIN_VALUE;
         if (number < min || number > max) {
             throw Problem.invalid(Problem.quote(name) + " must be an integer from " + min + " to " + max);

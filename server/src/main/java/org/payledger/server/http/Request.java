@@ -1,37 +1,35 @@
 package org.payledger.server.http;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 
 /** A whole request whose caller has the route's permission. */
 public final class Request {
-    private final HttpRequest head;
-    private final String parameter;
+    private final Exchange exchange;
     private final byte[] body;
     private final Loop loop;
 
-    Request(HttpRequest head, String parameter, byte[] body, Loop loop) {
-        this.head = head;
-        this.parameter = parameter;
+    Request(Exchange exchange, byte[] body, Loop loop) {
+        this.exchange = exchange;
         this.body = body;
         this.loop = loop;
     }
 
     /** The decoded path segment that matched the route's placeholder. */
     public String parameter() {
-        return parameter;
+        return exchange.parameter;
     }
 
     /** The query, which may hold only the parameters named. */
     public Query query(String... known) {
-        return new Query(head.uri(), known);
+        return new Query(exchange.head.uri(), known);
     }
 
     /** A header that may be sent at most once. */
     public @Nullable String header(CharSequence name) {
-        Iterator<? extends CharSequence> values = head.headers().valueCharSequenceIterator(name);
+        Iterator<? extends CharSequence> values = exchange.head.headers().valueCharSequenceIterator(name);
         if (!values.hasNext()) return null;
         String value = values.next().toString();
         if (values.hasNext()) throw Problem.invalid("the header " + name + " is repeated");
@@ -45,6 +43,16 @@ public final class Request {
     /** The body as a JSON object, which may hold only the fields named. */
     public Fields fields(String... known) {
         return Fields.parse(body).only(known);
+    }
+
+    /** When the request's head arrived, by {@link System#nanoTime}. */
+    public long startNanos() {
+        return exchange.startNanos;
+    }
+
+    /** The event loop's gateway, to be called on that loop alone. */
+    public Gateway gateway() {
+        return loop.gateway();
     }
 
     public EventLoop eventLoop() {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.server.api.MemoryLedger;
 
 @Timeout(30)
 class HttpServerTest {
@@ -51,7 +52,7 @@ class HttpServerTest {
         HttpServer server = new HttpServer(
                 new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
                         NioServerSocketChannel.class, null, limits),
-                routes, key -> keys.getOrDefault(key, Permission.PUBLIC), registry);
+                routes, new MemoryLedger(1)::gateway, key -> keys.getOrDefault(key, Permission.PUBLIC), registry);
         servers.add(server);
         return server;
     }

@@ -1,0 +1,115 @@
+package org.payledger.server.api;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.auth.ApiKeys;
+import org.payledger.server.auth.WebhookVerifier;
+import org.payledger.server.http.HttpServer;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+
+/** A node's HTTP API. */
+public final class ApiServer implements AutoCloseable {
+    /**
+     * What the API needs from its node.
+     *
+     * @param gateways makes the gateway of a worker loop; called once for each
+     * @param ready whether the node has caught up and can serve
+     * @param clock the cluster's time, so that one wild clock does not refuse every signature
+     * @param rootKeyHash the hash of the admin key that the cluster began with
+     * @param keyCacheFile where the API keys' hashes are kept, for restarts while their shard is down
+     */
+    public record Options(HttpServer.Listener listener, Function<EventLoop, Gateway> gateways, BooleanSupplier ready,
+            PrometheusMeterRegistry registry, InstantSource clock, String rootKeyHash, List<String> webhookSecrets,
+            Path keyCacheFile) {}
+
+    private final Traffic traffic;
+    private final ApiKeys keys;
+    private final HttpServer server;
+    private final Future<?> sampler;
+
+    private ApiServer(Options options, Routes routes) {
+        Map<EventLoop, Gateway> made = new ConcurrentHashMap<>();
+        Function<EventLoop, Gateway> gateways = loop -> made.computeIfAbsent(loop, options.gateways());
+        EventLoop background = options.listener().workers().next();
+        traffic = new Traffic(options.registry());
+        keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), background, gateways.apply(background));
+
+        new WriteRoutes(traffic).addTo(routes);
+        AccountRoutes.addTo(routes);
+        TransactionRoutes.addTo(routes);
+        LedgerRoutes.addTo(routes);
+        NotificationRoutes.addTo(routes, new WebhookVerifier(options.webhookSecrets(), options.clock()));
+        ExceptionRoutes.addTo(routes);
+        new KeyRoutes(keys, options.clock()).addTo(routes);
+        routes.get("/health", Permission.PUBLIC, _ -> health(options.ready().getAsBoolean() && keys.loaded()));
+        routes.get("/metrics", Permission.PUBLIC, _ -> CompletableFuture.supplyAsync(() -> metrics(options.registry()),
+                Thread::startVirtualThread));
+        Response openApi = new Response(200, "application/yaml", openApi());
+        routes.get("/openapi.yaml", Permission.PUBLIC, _ -> openApi.now());
+
+        server = new HttpServer(options.listener(), routes, gateways, keys, options.registry());
+        keys.start();
+        sampler = background.scheduleAtFixedRate(traffic::sample, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Adds the ledger's endpoints to the routes given, and listens. */
+    public static ApiServer start(Options options, Routes routes) {
+        return new ApiServer(options, routes);
+    }
+
+    public InetSocketAddress address() {
+        return server.address();
+    }
+
+    public Traffic.Recent traffic() {
+        return traffic.recent();
+    }
+
+    /** Gives the requests in flight a few seconds to finish. */
+    @Override
+    public void close() {
+        sampler.cancel(false);
+        server.close();
+        keys.close();
+    }
+
+    private static CompletableFuture<Response> health(boolean ready) {
+        if (!ready) throw Problem.unavailable("this node has not caught up, or cannot reach a quorum");
+        return Response
+                .json(200, json -> json.writeStartObject().writeStringProperty("status", "ready").writeEndObject())
+                .now();
+    }
+
+    private static Response metrics(PrometheusMeterRegistry registry) {
+        return new Response(200, "text/plain; version=0.0.4; charset=utf-8",
+                registry.scrape().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static byte[] openApi() {
+        try (InputStream in = Objects.requireNonNull(ApiServer.class.getResourceAsStream("/openapi.yaml"))) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package org.payledger.server.api;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.server.http.Response;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes journal records as the API's documents. */
+final class Documents {
+    private Documents() {}
+
+    /** The API's word for an enum constant. */
+    static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A list that needs no paging. */
+    static <T> Response list(List<T> rows, BiConsumer<JsonGenerator, T> writer) {
+        return Response.json(200, json -> {
+            data(json.writeStartObject(), rows, writer);
+            json.writeEndObject();
+        });
+    }
+
+    /** Writes {@code data} into an open object. */
+    static <T> void data(JsonGenerator json, List<T> rows, BiConsumer<JsonGenerator, T> writer) {
+        json.writeArrayPropertyStart("data");
+        rows.forEach(row -> writer.accept(json, row));
+        json.writeEndArray();
+    }
+
+    /** What a keyed request made, as it was at that moment. */
+    static void created(JsonGenerator json, Ids ids, Recorded recorded) {
+        switch (recorded.cause()) {
+            case Cause.Payment _ -> payment(json, ids, recorded, Facts.NONE);
+            case Cause.Transfer _ -> transfer(json, ids, recorded);
+            case Cause.Refund refund -> refund(json, ids, recorded, refund);
+            case Cause.Hold terms -> hold(json, ids, recorded.id(), recorded.time(), terms, null);
+            case Cause.HoldEnd end -> hold(json, ids, recorded.resolve(end.hold()),
+                    recorded.time() - end.hold().micros(), end.terms(), new Sequel.Released(end.expired()));
+            default -> transaction(json, ids, recorded);
+        }
+    }
+
+    static void payment(JsonGenerator json, Ids ids, Recorded recorded, Facts facts) {
+        PaymentTerms terms = PaymentTerms.of(recorded);
+        json.writeStartObject();
+        json.writeStringProperty("id", ids.format(recorded));
+        json.writeStringProperty("status", switch (facts.status()) {
+            case PENDING -> "pending";
+            case FAILED -> "failed";
+            case SUCCEEDED -> "succeeded";
+        });
+        json.writeStringProperty("customer", terms.customer());
+        json.writeStringProperty("merchant", terms.merchant());
+        json.writeNumberProperty("amount", terms.amount());
+        json.writeNumberProperty("fee", terms.fee());
+        json.writeStringProperty("currency", terms.currency());
+        metadata(json, metadataOf(recorded.cause()));
+        json.writeStringProperty("created", Times.format(recorded.time()));
+        json.writeNumberProperty("amount_refunded", terms.amountRefunded(facts));
+        json.writeNumberProperty("amount_disputed", terms.amountDisputed(facts));
+        parts(json, "refunds", facts, true);
+        parts(json, "disputes", facts, false);
+        json.writeArrayPropertyStart("entries");
+        for (Leg leg : terms.legs(terms.shares(facts))) {
+            entry(json, leg.account(), leg.amount()).writeEndObject();
+        }
+        json.writeEndArray().writeEndObject();
+    }
+
+    private static void parts(JsonGenerator json, String name, Facts facts, boolean refunds) {
+        json.writeArrayPropertyStart(name);
+        for (Fact part : facts.parts()) {
+            if (part.type().isRefund() != refunds) continue;
+            json.writeStartObject().writeStringProperty("id", part.id()).writeNumberProperty("amount", part.amount());
+            json.writeStringProperty("status", switch (part.type()) {
+                case PAYMENT_SUCCEEDED, REFUND_SUCCEEDED -> "succeeded";
+                case PAYMENT_FAILED, REFUND_FAILED -> "failed";
+                case DISPUTE_OPENED -> "open";
+                case DISPUTE_LOST -> "lost";
+                case DISPUTE_WON -> "won";
+            }).writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    static void transfer(JsonGenerator json, Ids ids, Recorded recorded) {
+        Entry to = recorded.entries().get(1);
+        json.writeStartObject();
+        json.writeStringProperty("id", ids.format(recorded));
+        json.writeStringProperty("from", recorded.entries().getFirst().account());
+        json.writeStringProperty("to", to.account());
+        json.writeNumberProperty("amount", to.amount());
+        json.writeStringProperty("currency", to.currency());
+        metadata(json, metadataOf(recorded.cause()));
+        json.writeStringProperty("created", Times.format(recorded.time()));
+        json.writeArrayPropertyStart("entries");
+        recorded.entries().forEach(entry -> entry(json, entry.account(), entry.amount()).writeEndObject());
+        json.writeEndArray().writeEndObject();
+    }
+
+    private static void refund(JsonGenerator json, Ids ids, Recorded recorded, Cause.Refund refund) {
+        json.writeStartObject();
+        json.writeStringProperty("id", refund.refund());
+        json.writeStringProperty("payment", paymentOf(ids, recorded));
+        json.writeNumberProperty("amount", refund.amount());
+        metadata(json, refund.metadata());
+        json.writeStringProperty("transaction", ids.format(recorded));
+        json.writeStringProperty("created", Times.format(recorded.time()));
+        json.writeEndObject();
+    }
+
+    static void hold(JsonGenerator json, Ids ids, TransactionId id, long created, Cause.Hold terms,
+            @Nullable Sequel sequel) {
+        json.writeStartObject();
+        json.writeStringProperty("id", ids.format(Ids.HOLD, id));
+        json.writeStringProperty("status", switch (sequel) {
+            case Sequel.Captured _ -> "captured";
+            case Sequel.Released released -> released.expired() ? "expired" : "voided";
+            case null, default -> "open";
+        });
+        json.writeStringProperty("customer", terms.customer());
+        json.writeStringProperty("merchant", terms.merchant());
+        json.writeNumberProperty("amount", terms.amount());
+        json.writeStringProperty("currency", terms.currency());
+        metadata(json, terms.metadata());
+        json.writeStringProperty("expires", Times.format(terms.expires()));
+        json.writeStringProperty("created", Times.format(created));
+        if (sequel instanceof Sequel.Captured captured) {
+            json.writeStringProperty("payment", ids.format(Ids.PAYMENT, captured.payment()));
+        }
+        json.writeEndObject();
+    }
+
+    static void transaction(JsonGenerator json, Ids ids, Recorded recorded) {
+        json.writeStartObject();
+        json.writeStringProperty("id", ids.format(recorded));
+        summary(json, ids, recorded);
+        json.writeArrayPropertyStart("entries");
+        for (Entry entry : recorded.entries()) {
+            entry(json, entry.account(), entry.amount()).writeStringProperty("currency", entry.currency())
+                    .writeEndObject();
+        }
+        json.writeEndArray();
+        Metadata metadata = metadataOf(recorded.cause());
+        if (!metadata.labels().isEmpty()) metadata(json, metadata);
+        switch (recorded.cause()) {
+            case Cause.Notification notification -> fact(json, notification.fact());
+            case Cause.Refund refund ->
+                fact(json, new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
+            case Cause.Hold _ -> json.writeStringProperty("hold", ids.format(recorded));
+            case Cause.HoldEnd end ->
+                json.writeStringProperty("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
+            case Cause.Payment(Metadata _, Cause.Earlier hold) when hold != null ->
+                json.writeStringProperty("hold", ids.format(Ids.HOLD, recorded.resolve(hold)));
+            case Cause.Reversal reversal ->
+                json.writeStringProperty("reverses", ids.format(Ids.OTHER, recorded.resolve(reversal.reverses())));
+            default -> {
+            }
+        }
+        json.writeEndObject();
+    }
+
+    /** A statement's row. */
+    static void statementRow(JsonGenerator json, Ids ids, Recorded recorded, String account) {
+        json.writeStartObject();
+        json.writeStringProperty("transaction", ids.format(recorded));
+        json.writeNumberProperty("amount", recorded.transaction().entryOf(account).amount());
+        summary(json, ids, recorded);
+        json.writeEndObject();
+    }
+
+    /** Writes an integer of any size, most of which are small. */
+    static void exact(JsonGenerator json, String name, BigInteger value) {
+        if (value.bitLength() < Long.SIZE) {
+            json.writeNumberProperty(name, value.longValue());
+        } else {
+            json.writeNumberProperty(name, value);
+        }
+    }
+
+    private static void summary(JsonGenerator json, Ids ids, Recorded recorded) {
+        json.writeStringProperty("type", switch (recorded.cause()) {
+            case Cause.Opening _ -> "opening";
+            case Cause.Payment _ -> "payment";
+            case Cause.Transfer _ -> "transfer";
+            case Cause.Legs _ -> "transaction";
+            case Cause.Notification _ -> "notification";
+            case Cause.Refund _ -> "refund";
+            case Cause.Hold _ -> "hold";
+            case Cause.HoldEnd _ -> "hold_end";
+            case Cause.Reversal _ -> "reversal";
+            case Cause.Shortfall _ -> "shortfall";
+            case Cause.Repayment _ -> "repayment";
+            case Cause.Seal _ -> throw new IllegalStateException("a seal is not a transaction");
+        });
+        json.writeStringProperty("time", Times.format(recorded.time()));
+        String payment = paymentOf(ids, recorded);
+        if (payment != null) json.writeStringProperty("payment", payment);
+    }
+
+    private static @Nullable String paymentOf(Ids ids, Recorded recorded) {
+        return switch (recorded.cause()) {
+            case Cause.Payment _ -> ids.format(recorded);
+            case Cause.Notification notification -> ids.format(Ids.PAYMENT, recorded.resolve(notification.payment()));
+            case Cause.Refund refund -> ids.format(Ids.PAYMENT, recorded.resolve(refund.payment()));
+            default -> null;
+        };
+    }
+
+    private static void fact(JsonGenerator json, Fact fact) {
+        json.writeObjectPropertyStart("fact").writeStringProperty("type", fact.type().apiName());
+        if (!fact.type().isPayment()) {
+            json.writeStringProperty(fact.type().isRefund() ? "refund" : "dispute", fact.id());
+            json.writeNumberProperty("amount", fact.amount());
+        }
+        json.writeEndObject();
+    }
+
+    /** Leaves the object open. */
+    private static JsonGenerator entry(JsonGenerator json, String account, long amount) {
+        return json.writeStartObject().writeStringProperty("account", account).writeNumberProperty("amount", amount);
+    }
+
+    private static Metadata metadataOf(Cause cause) {
+        return switch (cause) {
+            case Cause.Payment payment -> payment.metadata();
+            case Cause.Transfer transfer -> transfer.metadata();
+            case Cause.Legs legs -> legs.metadata();
+            case Cause.Refund refund -> refund.metadata();
+            case Cause.Hold hold -> hold.metadata();
+            case Cause.Reversal reversal -> reversal.metadata();
+            default -> Metadata.NONE;
+        };
+    }
+
+    private static void metadata(JsonGenerator json, Metadata metadata) {
+        json.writeObjectPropertyStart("metadata");
+        for (Metadata.Label label : metadata.labels()) {
+            json.writeStringProperty(label.name(), label.value());
+        }
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,57 @@
+package org.payledger.server.api;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
+import org.payledger.server.http.Query;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+import tools.jackson.core.JsonGenerator;
+
+/** The matters that need an operator. The ledger's code calls them anomalies, as Java has taken the other word. */
+final class ExceptionRoutes {
+    private static final int NOTE_CHARACTERS = 1000;
+
+    private ExceptionRoutes() {}
+
+    static void addTo(Routes routes) {
+        routes.get("/v1/exceptions", Permission.READ, ExceptionRoutes::list);
+        routes.post("/v1/exceptions/{id}/close", Permission.WRITE, ExceptionRoutes::close);
+    }
+
+    private static CompletableFuture<Response> list(Request request) {
+        Query query = request.query("status", "cursor", "limit");
+        boolean open = switch (Objects.requireNonNullElse(query.get("status"), "open")) {
+            case "open" -> true;
+            case "closed" -> false;
+            default -> throw Problem.invalid("'status' must be open or closed");
+        };
+        Paging paging = Paging.of(query);
+        return request.gateway().anomalies(open, paging.cursor(), paging.limit())
+                .thenApply(page -> Paging.response(page, ExceptionRoutes::write));
+    }
+
+    private static CompletableFuture<Response> close(Request request) {
+        String note = Syntax.text(request.fields("note"), "note", 1, NOTE_CHARACTERS);
+        return request.gateway().closeAnomaly(request.parameter(), note)
+                .thenApply(found -> found
+                        .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))
+                .thenApply(closed -> Response.json(200, json -> write(json, closed)));
+    }
+
+    private static void write(JsonGenerator json, Anomaly.Listed listed) {
+        Anomaly anomaly = listed.anomaly();
+        json.writeStartObject();
+        json.writeStringProperty("id", listed.id());
+        json.writeStringProperty("kind", Documents.word(anomaly.kind()));
+        json.writeStringProperty("subject", anomaly.subject());
+        json.writeStringProperty("detail", anomaly.detail());
+        json.writeStringProperty("created", Times.format(anomaly.created()));
+        json.writeStringProperty("status", anomaly.note() == null ? "open" : "closed");
+        if (anomaly.note() != null) json.writeStringProperty("note", anomaly.note());
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,62 @@
+package org.payledger.server.api;
+
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.ApiKeys;
+import org.payledger.server.auth.Secrets;
+import org.payledger.server.http.Fields;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+import tools.jackson.core.JsonGenerator;
+
+/** Creating, listing and revoking API keys. */
+final class KeyRoutes {
+    private static final int NAME_CHARACTERS = 100;
+    private static final Map<Permission, String> ROLES = Map.of(Permission.READ, "read-only", Permission.WRITE,
+            "read-write", Permission.ADMIN, "admin");
+
+    private final ApiKeys keys;
+    private final InstantSource clock;
+
+    KeyRoutes(ApiKeys keys, InstantSource clock) {
+        this.keys = keys;
+        this.clock = clock;
+    }
+
+    void addTo(Routes routes) {
+        routes.get("/v1/api_keys", Permission.ADMIN, request -> keys.list(request.gateway())
+                .thenApply(all -> Documents.list(all, (json, key) -> write(json, key, null))));
+        routes.post("/v1/api_keys", Permission.ADMIN, this::create);
+        routes.delete("/v1/api_keys/{id}", Permission.ADMIN, request -> keys
+                .revoke(request.gateway(), request.parameter())
+                .thenApply(key -> Response.json(200, json -> write(json, key, null))));
+    }
+
+    private CompletableFuture<Response> create(Request request) {
+        Fields body = request.fields("name", "role");
+        String name = Syntax.text(body, "name", 1, NAME_CHARACTERS);
+        String role = body.string("role");
+        Permission permission = ROLES.entrySet().stream().filter(entry -> entry.getValue().equals(role)).findAny()
+                .orElseThrow(() -> body.invalid("role", "must be read-only, read-write or admin")).getKey();
+        String secret = Secrets.newApiKey();
+        ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
+        return keys.add(request.gateway(), key).thenApply(
+                _ -> Response.json(201, json -> write(json, key, secret)).withHeader("Cache-Control", "no-store"));
+    }
+
+    private static void write(JsonGenerator json, ApiKey key, @Nullable String secret) {
+        json.writeStartObject();
+        json.writeStringProperty("id", key.id());
+        json.writeStringProperty("name", key.name());
+        json.writeStringProperty("role", ROLES.get(key.permission()));
+        if (key.created() != 0) json.writeStringProperty("created", Times.format(key.created()));
+        if (secret != null) json.writeStringProperty("secret", secret);
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,61 @@
+package org.payledger.server.api;
+
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Ids;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Query;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+
+/** Reads of the whole ledger: snapshots, every balance, and the change feed. */
+final class LedgerRoutes {
+    private LedgerRoutes() {}
+
+    static void addTo(Routes routes) {
+        routes.post("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
+        routes.get("/v1/balances", Permission.READ, LedgerRoutes::balances);
+        routes.get("/v1/feed", Permission.READ, request -> Response.json(200, json -> json.writeStartObject()
+                .writeNumberProperty("partitions", request.gateway().shards()).writeEndObject()).now());
+        routes.get("/v1/feed/{partition}", Permission.READ, LedgerRoutes::feed);
+    }
+
+    private static CompletableFuture<Response> snapshot(Request request) {
+        if (request.body().length > 0) request.fields();
+        return request.gateway().snapshot().thenApply(snapshot -> Response.json(201, json -> {
+            json.writeStartObject().writeStringProperty("as_of", Times.format(snapshot.asOf()));
+            json.writeObjectPropertyStart("totals");
+            snapshot.totals().forEach(total -> Documents.exact(json, total.currency(), total.net()));
+            json.writeEndObject().writeEndObject();
+        }));
+    }
+
+    private static CompletableFuture<Response> balances(Request request) {
+        Query query = request.query("as_of", "partition", "cursor", "limit");
+        Paging paging = Paging.of(query);
+        String partition = query.get("partition");
+        return request.gateway()
+                .balances(Times.parse(query, "as_of"), partition == null ? 0 : partition(request, partition),
+                        partition == null ? 1 : request.gateway().shards(), paging.cursor(), paging.limit())
+                .thenApply(page -> Paging.response(page, (json, row) -> {
+                    json.writeStartObject().writeStringProperty("id", row.id());
+                    json.writeStringProperty("currency", row.currency());
+                    Documents.exact(json, "balance", row.balance());
+                    json.writeEndObject();
+                }));
+    }
+
+    private static CompletableFuture<Response> feed(Request request) {
+        Query query = request.query("from", "cursor", "limit");
+        Paging paging = Paging.of(query);
+        Ids ids = request.gateway().ids();
+        return request.gateway()
+                .feed(partition(request, request.parameter()), Times.parse(query, "from"),
+                        paging.cursor(), paging.limit())
+                .thenApply(page -> Paging.response(page, (json, row) -> Documents.transaction(json, ids, row)));
+    }
+
+    private static int partition(Request request, String text) {
+        return Query.integer("partition", text, 0, request.gateway().shards() - 1);
+    }
+}

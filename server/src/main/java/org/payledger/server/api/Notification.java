@@ -1,0 +1,57 @@
+package org.payledger.server.api;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.server.http.Fields;
+
+/**
+ * A fact and the payment that it is about.
+ *
+ * @param payment the payment's idempotency key if {@code byKey}, or else its id
+ */
+public record Notification(String payment, boolean byKey, Fact fact) {
+    private static final Map<String, Fact.Type> TYPES = Arrays.stream(Fact.Type.values())
+            .collect(Collectors.toUnmodifiableMap(Fact.Type::apiName, Function.identity()));
+    private static final String TYPE_RULE = Arrays.stream(Fact.Type.values()).map(Fact.Type::apiName)
+            .collect(Collectors.joining(", ", "must be one of ", ""));
+
+    /** Reads the API's form. The event's id is checked and then ignored, since repeating a fact changes nothing. */
+    public static Notification read(Fields body) {
+        body.only("id", "type", "payment", "payment_key", "refund", "dispute", "amount");
+        Syntax.key(body, "id");
+        Fact fact = fact(body);
+        boolean byKey = body.has("payment_key");
+        if (body.has("payment") == byKey) throw body.invalid("payment", "or 'payment_key' is required, and not both");
+        return new Notification(Syntax.key(body, byKey ? "payment_key" : "payment"), byKey, fact);
+    }
+
+    /** Call it on the gateway's thread. */
+    public CompletableFuture<Delivery> deliver(Gateway gateway) {
+        if (byKey) return gateway.notifyByKey(payment, fact);
+        TransactionId id = gateway.ids().parse(Ids.PAYMENT, payment);
+        return id == null ? gateway.notifyUnknown(payment, fact) : gateway.notify(id, fact);
+    }
+
+    private static Fact fact(Fields body) {
+        Fact.Type type = TYPES.get(body.string("type"));
+        if (type == null) throw body.invalid("type", TYPE_RULE);
+        forbid(body, "refund", !type.isRefund());
+        forbid(body, "dispute", !type.isDispute());
+        forbid(body, "amount", type.isPayment());
+        if (type.isPayment()) return type == Fact.Type.PAYMENT_FAILED ? Fact.FAILED : Fact.SUCCEEDED;
+        String id = Syntax.key(body, type.isRefund() ? "refund" : "dispute");
+        return new Fact(type, id, Syntax.amount(body, "amount", 1));
+    }
+
+    private static void forbid(Fields body, String name, boolean forbidden) {
+        if (forbidden && body.has(name)) throw body.invalid(name, "does not belong to type " + body.string("type"));
+    }
+}

@@ -1,0 +1,42 @@
+package org.payledger.server.api;
+
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.server.auth.WebhookVerifier;
+import org.payledger.server.http.Fields;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Routes;
+
+/** Signed facts from the processor, singly and in batches. */
+final class NotificationRoutes {
+    private static final Answer APPLIED = receipt(200, "applied");
+    private static final Answer PARKED = receipt(202, "parked");
+
+    private NotificationRoutes() {}
+
+    static void addTo(Routes routes, WebhookVerifier verifier) {
+        routes.post("/v1/notifications", Permission.PUBLIC, request -> {
+            verifier.verify(request);
+            return deliver(request.gateway(), Fields.parse(request.body())).thenApply(Answer::response);
+        });
+        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC, request -> {
+            verifier.verify(request);
+            return Answer.batch(request.fields("notifications").array("notifications"), "notifications",
+                    item -> deliver(request.gateway(), Fields.item(item, "each of 'notifications'")));
+        });
+    }
+
+    private static CompletableFuture<Answer> deliver(Gateway gateway, Fields body) {
+        return Notification.read(body).deliver(gateway).thenApply(outcome -> switch (outcome) {
+            case APPLIED -> APPLIED;
+            case PARKED -> PARKED;
+            case UNKNOWN_PAYMENT -> Answer.of(Refusals.problem(Refusal.Reason.PAYMENT_NOT_FOUND));
+        });
+    }
+
+    private static Answer receipt(int status, String word) {
+        return new Answer(status, false,
+                json -> json.writeStartObject().writeStringProperty("status", word).writeEndObject());
+    }
+}

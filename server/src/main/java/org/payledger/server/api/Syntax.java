@@ -1,0 +1,140 @@
+package org.payledger.server.api;
+
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.server.http.Fields;
+import org.payledger.server.http.Problem;
+
+/** The forms of the API's values. */
+public final class Syntax {
+    private static final int ACCOUNT_ID_CHARACTERS = 128;
+    private static final int KEY_CHARACTERS = 255;
+    private static final int LABELS = 20;
+    private static final int LABEL_NAME_CHARACTERS = 64;
+    private static final int LABEL_VALUE_CHARACTERS = 500;
+    private static final String ACCOUNT_ID_RULE = "must be 1 to " + ACCOUNT_ID_CHARACTERS + " of A-Z a-z 0-9 _ . -";
+    private static final String KEY_RULE = "must be 1 to " + KEY_CHARACTERS + " printable ASCII characters";
+
+    /** Each code maps to itself, so that all requests share one string. */
+    private static final Map<String, String> CURRENCIES = new HashMap<>();
+
+    static {
+        Currency.getAvailableCurrencies().forEach(c -> CURRENCIES.put(c.getCurrencyCode(), c.getCurrencyCode()));
+        CURRENCIES.remove("XXX"); // The standard's code for "no currency".
+    }
+
+    private Syntax() {}
+
+    static long amount(Fields fields, String name, long least) {
+        return fields.integer(name, least, Checks.MAX_AMOUNT);
+    }
+
+    static String currency(Fields fields) {
+        String currency = CURRENCIES.get(fields.string("currency"));
+        if (currency == null) throw fields.invalid("currency", "must be an ISO 4217 code in upper case, such as USD");
+        return currency;
+    }
+
+    /** The id of an account that a caller may create. */
+    static String newAccount(Fields fields, String name) {
+        String id = fields.string(name);
+        if (!isPlainAccount(id)) throw fields.invalid(name, ACCOUNT_ID_RULE);
+        return id;
+    }
+
+    /** The id of any account, built-in ones too. */
+    static String account(Fields fields, String name) {
+        String id = fields.string(name);
+        if (!isAccount(id)) throw fields.invalid(name, ACCOUNT_ID_RULE + ", or a built-in account such as fees:USD");
+        return id;
+    }
+
+    static boolean isAccount(String id) {
+        String debtor = Accounts.debtorOf(id);
+        if (isPlainAccount(debtor)) return true;
+        AccountDefinition builtIn = Accounts.builtIn(debtor);
+        return builtIn != null && CURRENCIES.containsKey(builtIn.currency());
+    }
+
+    private static boolean isPlainAccount(String id) {
+        for (int i = 0; i < id.length(); i++) {
+            char c = id.charAt(i);
+            boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+            if (!letter && (c < '0' || c > '9') && c != '_' && c != '.' && c != '-') return false;
+        }
+        return !id.isEmpty() && id.length() <= ACCOUNT_ID_CHARACTERS;
+    }
+
+    /** Whether the text could be an idempotency key, or the id of a refund, a dispute or an event. */
+    public static boolean isKey(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < ' ' || text.charAt(i) > '~') return false;
+        }
+        return !text.isEmpty() && text.length() <= KEY_CHARACTERS;
+    }
+
+    static String key(Fields fields, String name) {
+        String key = fields.string(name);
+        if (!isKey(key)) throw fields.invalid(name, KEY_RULE);
+        return key;
+    }
+
+    static String key(String key, String source) {
+        if (!isKey(key)) throw Problem.invalid(source + " " + KEY_RULE);
+        return key;
+    }
+
+    /** The text of a header that is either bare or an RFC 9651 string. */
+    static String unquote(String header) {
+        int end = header.length() - 1;
+        if (end < 1 || header.charAt(0) != '"' || header.charAt(end) != '"') return header;
+        StringBuilder text = new StringBuilder(end);
+        for (int i = 1; i < end; i++) {
+            boolean escape = header.charAt(i) == '\\' && i + 1 < end && "\\\"".indexOf(header.charAt(i + 1)) >= 0;
+            text.append(header.charAt(escape ? ++i : i));
+        }
+        return text.toString();
+    }
+
+    static Metadata metadata(Fields fields) {
+        if (!fields.has("metadata")) return Metadata.NONE;
+        Fields labels = fields.object("metadata").within("metadata");
+        List<String> names = labels.names();
+        if (names.size() > LABELS) throw fields.invalid("metadata", "may have at most " + LABELS + " fields");
+        List<Metadata.Label> checked = new ArrayList<>(names.size());
+        for (String name : names) {
+            if (names.indexOf(name) != checked.size()) throw labels.invalid(name, "is repeated");
+            if (!isText(name, 1, LABEL_NAME_CHARACTERS)) {
+                throw labels.invalid(name, "must have a name of 1 to " + LABEL_NAME_CHARACTERS + " characters");
+            }
+            checked.add(new Metadata.Label(name, text(labels, name, 0, LABEL_VALUE_CHARACTERS)));
+        }
+        return new Metadata(checked);
+    }
+
+    static String text(Fields fields, String name, int least, int most) {
+        String text = fields.string(name);
+        if (!isText(text, least, most)) {
+            throw fields.invalid(name, "must be " + least + " to " + most + " characters of valid Unicode");
+        }
+        return text;
+    }
+
+    /** Refuses lone surrogates, which UTF-8 cannot store: two different texts would become the same. */
+    private static boolean isText(String text, int least, int most) {
+        int characters = 0;
+        for (int i = 0; i < text.length(); characters++) {
+            int c = text.codePointAt(i);
+            if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) return false;
+            i += Character.charCount(c);
+        }
+        return characters >= least && characters <= most;
+    }
+}

@@ -1,0 +1,108 @@
+package org.payledger.server.api;
+
+import static org.payledger.ledger.model.Refusal.Reason.HOLD_NOT_FOUND;
+import static org.payledger.ledger.model.Refusal.Reason.PAYMENT_NOT_FOUND;
+import static org.payledger.ledger.model.Refusal.Reason.TRANSACTION_NOT_FOUND;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
+import org.payledger.server.http.Query;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+
+/** Look-ups of payments, transfers, holds and other transactions. */
+final class TransactionRoutes {
+    private TransactionRoutes() {}
+
+    static void addTo(Routes routes) {
+        routes.get("/v1/payments", Permission.READ, TransactionRoutes::payments);
+        routes.get("/v1/payments/{id}", Permission.READ,
+                request -> find(request, Ids.PAYMENT, Cause.Payment.class, PAYMENT_NOT_FOUND)
+                        .thenApply(found -> payment(request, found)));
+        routes.get("/v1/payments/{id}/timeline", Permission.READ, TransactionRoutes::timeline);
+        routes.get("/v1/transfers/{id}", Permission.READ,
+                request -> find(request, Ids.TRANSFER, Cause.Transfer.class, TRANSACTION_NOT_FOUND)
+                        .thenApply(found -> Response.json(200,
+                                json -> Documents.transfer(json, request.gateway().ids(), found.recorded()))));
+        routes.get("/v1/holds/{id}", Permission.READ,
+                request -> find(request, Ids.HOLD, Cause.Hold.class, HOLD_NOT_FOUND)
+                        .thenApply(found -> hold(request, found)));
+        routes.get("/v1/transactions/{id}", Permission.READ,
+                request -> find(request, null, Cause.class, TRANSACTION_NOT_FOUND)
+                        .thenApply(found -> Response.json(200,
+                                json -> Documents.transaction(json, request.gateway().ids(), found.recorded()))));
+    }
+
+    private static TransactionId id(Request request, @Nullable String prefix, Refusal.Reason missing) {
+        request.query();
+        Ids ids = request.gateway().ids();
+        TransactionId id = prefix == null ? ids.parse(request.parameter()) : ids.parse(prefix, request.parameter());
+        if (id == null) throw Refusals.problem(missing);
+        return id;
+    }
+
+    private static CompletableFuture<Tracked> find(Request request, @Nullable String prefix,
+            Class<? extends Cause> type, Refusal.Reason missing) {
+        return request.gateway().find(id(request, prefix, missing)).thenApply(found -> found
+                .filter(tracked -> type.isInstance(tracked.recorded().cause()))
+                .orElseThrow(() -> Refusals.problem(missing)));
+    }
+
+    private static Response payment(Request request, Tracked payment) {
+        return Response.json(200,
+                json -> Documents.payment(json, request.gateway().ids(), payment.recorded(), payment.facts()));
+    }
+
+    private static Response hold(Request request, Tracked hold) {
+        Recorded recorded = hold.recorded();
+        return Response.json(200, json -> Documents.hold(json, request.gateway().ids(), recorded.id(), recorded.time(),
+                (Cause.Hold) recorded.cause(), hold.sequel()));
+    }
+
+    private static CompletableFuture<Response> timeline(Request request) {
+        Ids ids = request.gateway().ids();
+        return request.gateway().timeline(id(request, Ids.PAYMENT, PAYMENT_NOT_FOUND)).thenApply(transactions -> {
+            if (transactions.isEmpty()) throw Refusals.problem(PAYMENT_NOT_FOUND);
+            return Documents.list(transactions, (json, recorded) -> Documents.transaction(json, ids, recorded));
+        });
+    }
+
+    private static CompletableFuture<Response> payments(Request request) {
+        Query query = request.query("key", "merchant", "customer", "from", "to", "cursor", "limit");
+        String key = query.get("key");
+        String merchant = query.get("merchant");
+        String customer = query.get("customer");
+        if ((key == null ? 0 : 1) + (merchant == null ? 0 : 1) + (customer == null ? 0 : 1) != 1) {
+            throw Problem.invalid("the query needs exactly one of 'key', 'merchant' and 'customer'");
+        }
+        if (key != null) return byKey(request, Syntax.key(key, "'key'"));
+        String account = AccountRoutes.existing(merchant != null ? merchant : Objects.requireNonNull(customer));
+        Paging paging = Paging.of(query);
+        Ids ids = request.gateway().ids();
+        return request.gateway()
+                .payments(account, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(),
+                        paging.limit())
+                .thenApply(found -> Paging.response(found.orElseThrow(() -> Refusals.noAccount(account)),
+                        (json, payment) -> Documents.payment(json, ids, payment.recorded(), payment.facts())));
+    }
+
+    private static CompletableFuture<Response> byKey(Request request, String key) {
+        return request.gateway().findByKey(key).thenApply(found -> switch (found.orElse(null)) {
+            case Outcome.Applied<Tracked> applied when applied.value().recorded().cause() instanceof Cause.Payment ->
+                payment(request, applied.value());
+            case Outcome.Refused<Tracked> refused -> Refusals.problem(refused.refusal()).response();
+            case null, default -> Refusals.problem(PAYMENT_NOT_FOUND).response();
+        });
+    }
+}

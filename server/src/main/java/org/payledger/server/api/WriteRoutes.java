@@ -1,0 +1,92 @@
+package org.payledger.server.api;
+
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.Order;
+import org.payledger.server.http.Fields;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+
+/** Account creation and the keyed requests, singly and in batches. Both ways share one path. */
+final class WriteRoutes {
+    private static final AsciiString KEY_HEADER = AsciiString.cached("Idempotency-Key");
+    private static final String ACCOUNTS = "/v1/accounts";
+    private static final String HOLDS = "/v1/holds/";
+    private static final List<Orders> ORDERS = List.of(Orders.values());
+    private static final byte[] NO_FIELDS = {'{', '}'};
+
+    private final Traffic traffic;
+
+    WriteRoutes(Traffic traffic) {
+        this.traffic = traffic;
+    }
+
+    void addTo(Routes routes) {
+        routes.post(ACCOUNTS, Permission.WRITE,
+                request -> createAccount(request, Fields.parse(request.body())).thenApply(Answer::response));
+        for (Orders kind : ORDERS) {
+            routes.post(kind.path(), Permission.WRITE, request -> single(request, kind));
+        }
+        routes.postLarge("/v1/batch", Permission.WRITE, this::batch);
+    }
+
+    private CompletableFuture<Response> single(Request request, Orders kind) {
+        String header = request.header(KEY_HEADER);
+        if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
+        String key = Syntax.key(Syntax.unquote(header), "the header Idempotency-Key");
+        Fields body = Fields.parse(kind == Orders.VOID && request.body().length == 0 ? NO_FIELDS : request.body());
+        return submit(request, kind, request.parameter(), key, body).thenApply(answer -> {
+            if (kind == Orders.PAYMENT) traffic.time(request.startNanos());
+            return answer.response();
+        });
+    }
+
+    private CompletableFuture<Response> batch(Request request) {
+        boolean[] hasPayments = {false};
+        return Answer.batch(request.fields("requests").array("requests"), "requests", element -> {
+            Fields item = Fields.item(element, "each of 'requests'").only("path", "key", "body");
+            hasPayments[0] |= item.string("path").equals(Orders.PAYMENT.path());
+            return item(request, item);
+        }).thenApply(response -> {
+            if (hasPayments[0]) traffic.time(request.startNanos());
+            return response;
+        });
+    }
+
+    private CompletableFuture<Answer> item(Request request, Fields item) {
+        String path = item.string("path");
+        if (path.equals(ACCOUNTS)) return createAccount(request, item.object("body"));
+        String id = "";
+        if (path.startsWith(HOLDS) && path.lastIndexOf('/') > HOLDS.length()) {
+            id = path.substring(HOLDS.length(), path.lastIndexOf('/'));
+            path = HOLDS + "{id}" + path.substring(path.lastIndexOf('/'));
+        }
+        for (Orders kind : ORDERS) {
+            if (kind.path().equals(path))
+                return submit(request, kind, id, Syntax.key(item, "key"), item.object("body"));
+        }
+        throw item.invalid("path", "must be /v1/accounts or the path of a keyed request, such as /v1/payments");
+    }
+
+    private static CompletableFuture<Answer> createAccount(Request request, Fields body) {
+        return request.gateway().createAccount(Orders.definition(body))
+                .thenApply(outcome -> Answer.of(outcome, account -> json -> AccountRoutes.writeNew(json, account)));
+    }
+
+    private CompletableFuture<Answer> submit(Request request, Orders kind, String id, String key, Fields body) {
+        Ids ids = request.gateway().ids();
+        Order order = kind.read(body, id, ids);
+        return request.gateway().submit(key, order).handle((outcome, failure) -> {
+            Answer answer = failure != null
+                    ? Answer.of(failure)
+                    : Answer.of(outcome, recorded -> json -> Documents.created(json, ids, recorded));
+            if (kind == Orders.PAYMENT || kind == Orders.CAPTURE) traffic.count(answer);
+            return answer;
+        });
+    }
+}

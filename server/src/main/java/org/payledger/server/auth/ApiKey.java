@@ -1,0 +1,17 @@
+package org.payledger.server.auth;
+
+import org.payledger.server.http.Permission;
+
+/**
+ * What is kept of an API key.
+ *
+ * @param hash see {@link Secrets#hash}
+ * @param created in microseconds since 1970; 0 for the key that the cluster began with
+ */
+public record ApiKey(String hash, String name, Permission permission, long created) {
+    private static final int ID_DIGITS = 16;
+
+    public String id() {
+        return "key_" + hash.substring(0, ID_DIGITS);
+    }
+}

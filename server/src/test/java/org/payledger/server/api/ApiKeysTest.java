@@ -1,0 +1,105 @@
+package org.payledger.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.server.api.TestNode.ROOT_KEY;
+import static org.payledger.server.api.TestNode.bearer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.auth.Secrets;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Route;
+import org.payledger.server.http.Wire.Answer;
+
+@Timeout(30)
+class ApiKeysTest {
+    private final MemoryLedger ledger = new MemoryLedger(2);
+
+    @TempDir
+    private Path here;
+
+    @TempDir
+    private Path there;
+
+    private static Answer create(TestNode node, String role) {
+        return node.post("/v1/api_keys", "{'name':'shop','role':'" + role + "'}");
+    }
+
+    private static int status(TestNode node, String key) {
+        return node.call("GET", "/v1/feed", "", bearer(key)).status();
+    }
+
+    @Test
+    void eachRoleGrantsItsOwnRoutesAndNoMore() {
+        try (TestNode node = new TestNode(ledger, here)) {
+            String reader = create(node, "read-only").text("secret");
+            String writer = create(node, "read-write").text("secret");
+            assertThat(node.routes.all().stream().filter(route -> route.permission() == Permission.PUBLIC))
+                    .map(Route::path).containsExactlyInAnyOrder("/health", "/metrics", "/openapi.yaml",
+                            "/v1/notifications", "/v1/notifications/batch");
+            for (Route route : node.routes.all()) {
+                if (route.permission() == Permission.PUBLIC) continue;
+                String method = route.method().name();
+                String path = route.path().replaceAll("\\{\\w+}", "0");
+                boolean admin = path.startsWith("/v1/api_keys");
+                boolean writes = !method.equals("GET") && !path.equals("/v1/snapshots");
+                assertThat(node.call(method, path, "", bearer("wrong")).status()).as(path).isEqualTo(401);
+                assertThat(node.call(method, path, "", bearer(reader)).status() == 403).as(path)
+                        .isEqualTo(admin || writes);
+                assertThat(node.call(method, path, "", bearer(writer)).status() == 403).as(path).isEqualTo(admin);
+            }
+        }
+    }
+
+    @Test
+    void aNewKeyWorksEverywhereAtOnceAndARevokedOneSoonStops() throws InterruptedException {
+        try (TestNode first = new TestNode(ledger, here); TestNode second = new TestNode(ledger, there)) {
+            assertThat(status(second, Secrets.newApiKey())).isEqualTo(401);
+            Answer key = create(first, "read-only");
+            assertThat(status(second, key.text("secret"))).isEqualTo(200);
+            assertThat(second.get("/v1/api_keys").body()).contains(key.text("id")).doesNotContain(key.text("secret"));
+            assertThat(status(second, key.text("secret"))).isEqualTo(200);
+            first.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY));
+            assertThat(status(first, key.text("secret"))).isEqualTo(401);
+            while (status(second, key.text("secret")) != 401) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    @Test
+    void keysSurviveARestartWhileTheirShardIsDownAndUnknownOnesAreNotGuessedAt() throws IOException {
+        String secret;
+        try (TestNode node = new TestNode(ledger, here)) {
+            secret = create(node, "read-write").text("secret");
+        }
+        assertThat(Files.readString(here.resolve("keys"), ISO_8859_1)).doesNotContain(secret);
+        ledger.down().add(0);
+        try (TestNode restarted = new TestNode(ledger, here); TestNode emptied = new TestNode(ledger, there)) {
+            assertThat(List.of(status(restarted, secret), status(restarted, ROOT_KEY), status(restarted, "wrong"),
+                    status(restarted, Secrets.newApiKey()), status(emptied, ROOT_KEY)))
+                    .containsExactly(200, 200, 401, 503, 503);
+            assertThat(emptied.call("GET", "/health", "").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void theRootKeyCanBeRevokedButNotTheLastAdmin() {
+        try (TestNode node = new TestNode(ledger, here)) {
+            String root = "/v1/api_keys/" + node.get("/v1/api_keys").json().at("/data/0/id").asString();
+            assertThat(node.call("DELETE", root, "", bearer(ROOT_KEY)).text("code")).isEqualTo("last_admin_key");
+            String admin = create(node, "admin").text("secret");
+            assertThat(node.call("DELETE", root, "", bearer(admin)).status()).isEqualTo(200);
+            assertThat(node.call("DELETE", root, "", bearer(admin)).status()).isEqualTo(404);
+        }
+        try (TestNode emptied = new TestNode(ledger, there)) {
+            assertThat(status(emptied, ROOT_KEY)).isEqualTo(401);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.payledger.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.payledger.server.auth.Secrets;
+import org.payledger.server.auth.WebhookSigner;
+import org.payledger.server.http.HttpServer;
+import org.payledger.server.http.Limits;
+import org.payledger.server.http.Routes;
+import org.payledger.server.http.Wire;
+import org.payledger.server.http.Wire.Answer;
+
+/**
+ * The API over a ledger in memory, and a client that holds every exchange to the {@link Contract}. In bodies, write
+ * single quotes for double ones.
+ */
+final class TestNode implements AutoCloseable {
+    static final String ROOT_KEY = Secrets.newApiKey();
+    private static final String WEBHOOK_SECRET = Secrets.newWebhookSecret();
+    private static final WebhookSigner SIGNER = new WebhookSigner(WEBHOOK_SECRET);
+
+    final Routes routes = new Routes();
+
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final ApiServer server;
+    private final Wire wire;
+
+    TestNode(MemoryLedger ledger, Path directory) {
+        server = ApiServer.start(new ApiServer.Options(
+                new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
+                        NioServerSocketChannel.class, null, Limits.DEFAULT),
+                ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys")),
+                routes);
+        wire = new Wire(server.address());
+    }
+
+    static String bearer(String key) {
+        return "Authorization: Bearer " + key;
+    }
+
+    static String[] signature(byte[] body) {
+        long now = Instant.now().getEpochSecond();
+        return new String[]{"webhook-id: m", "webhook-timestamp: " + now,
+                "webhook-signature: " + SIGNER.sign("m", now, body)};
+    }
+
+    static String json(String body) {
+        return body.replace('\'', '"');
+    }
+
+    ApiServer server() {
+        return server;
+    }
+
+    Answer get(String target) {
+        return call("GET", target, "", bearer(ROOT_KEY));
+    }
+
+    Answer post(String target, String body) {
+        return call("POST", target, body, bearer(ROOT_KEY));
+    }
+
+    Answer keyed(String target, String key, String body) {
+        return call("POST", target, body, bearer(ROOT_KEY), "Idempotency-Key: " + key);
+    }
+
+    Answer signed(String target, String body) {
+        return call("POST", target, body, signature(json(body).getBytes(UTF_8)));
+    }
+
+    Answer call(String method, String target, String body, String... headers) {
+        Answer answer = wire.call(method, target, json(body), headers);
+        Contract.operationOf(method, target).ifPresent(operation -> {
+            Contract.check(operation, json(body), answer);
+        });
+        return answer;
+    }
+
+    /** Creates the customer {@code c} with 1,000 and the merchant {@code m}, in dollars. */
+    TestNode withAccounts() {
+        post("/v1/accounts", "{'id':'c','kind':'customer','currency':'USD','opening_balance':1000}");
+        post("/v1/accounts", "{'id':'m','kind':'merchant','currency':'USD'}");
+        return this;
+    }
+
+    Answer pay(String key, long amount) {
+        return keyed("/v1/payments", key, payment(amount));
+    }
+
+    static String payment(long amount) {
+        return "{'customer':'c','merchant':'m','amount':" + amount + ",'fee':" + amount / 10 + ",'currency':'USD'}";
+    }
+
+    long balance(String account) {
+        return get("/v1/accounts/" + account).json().required("balance").asLong();
+    }
+
+    @Override
+    public void close() {
+        wire.close();
+        server.close();
+        loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+}

@@ -1,0 +1,2 @@
+/** {@code payledger keys}: API keys. */
+package org.payledger.tools.keys;
