@@ -42,7 +42,7 @@ public sealed interface Cause {
     record HoldEnd(Earlier hold, Hold terms, boolean expired) implements Cause {}
 
     @Tag(9)
-    record Reversal(Earlier reverses, Metadata metadata) implements Cause {}
+    record Reversal(Earlier reverses, boolean ofTransfer, Metadata metadata) implements Cause {}
 
     /** An account was lent what a fact took beyond its funds. Entries: {@code owed:}, then the account. */
     @Tag(10)

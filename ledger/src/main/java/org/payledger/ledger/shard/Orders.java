@@ -116,8 +116,11 @@ final class Orders {
             return Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE);
         }
         if (journal.track(original).sequel() != null) return Reply.Refused.of(Refusal.Reason.ALREADY_REVERSED);
-        Reply reply = post(next -> new Cause.Reversal(next.earlier(original), order.metadata()), original.entries()
-                .stream().map(entry -> new Leg(entry.account(), entry.currency(), -entry.amount())).toList(), aids);
+        boolean ofTransfer = original.cause() instanceof Cause.Transfer;
+        Reply reply = post(next -> new Cause.Reversal(next.earlier(original), ofTransfer, order.metadata()),
+                original.entries().stream()
+                        .map(entry -> new Leg(entry.account(), entry.currency(), -entry.amount())).toList(),
+                aids);
         if (reply instanceof Reply.Posted posted)
             journal.setSequel(original, new Sequel.Reversed(posted.recorded().id()));
         return reply;

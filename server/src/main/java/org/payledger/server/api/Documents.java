@@ -169,7 +169,9 @@ final class Documents {
             case Cause.Payment(Metadata _, Cause.Earlier hold) when hold != null ->
                 json.writeStringProperty("hold", ids.format(Ids.HOLD, recorded.resolve(hold)));
             case Cause.Reversal reversal ->
-                json.writeStringProperty("reverses", ids.format(Ids.OTHER, recorded.resolve(reversal.reverses())));
+                json.writeStringProperty("reverses",
+                        ids.format(reversal.ofTransfer() ? Ids.TRANSFER : Ids.OTHER,
+                                recorded.resolve(reversal.reverses())));
             default -> {
             }
         }
