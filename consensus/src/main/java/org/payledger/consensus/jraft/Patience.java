@@ -1,0 +1,56 @@
+package org.payledger.consensus.jraft;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** How long one replica waits for each thing, all derived from the election timeout. */
+final class Patience {
+    static final int HEARTBEATS_PER_TIMEOUT = 5;
+    private static final long SLOW_VOTE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final int baseMillis;
+    private volatile int voteMillis;
+    private volatile long votedAtNanos;
+
+    Patience(Duration electionTimeout) {
+        baseMillis = Math.toIntExact(electionTimeout.toMillis());
+    }
+
+    /** Notes how long a vote took to reach the disk. An election takes three such writes, one after another. */
+    void votingTook(long nanos) {
+        voteMillis = (int) TimeUnit.NANOSECONDS.toMillis(nanos);
+        votedAtNanos = System.nanoTime();
+    }
+
+    int baseMillis() {
+        return baseMillis;
+    }
+
+    /** How long a leader may be silent. */
+    int silenceMillis() {
+        return baseMillis + slowDiskMillis();
+    }
+
+    /** When to look again at how long the leader has been silent. */
+    long nextLookMillis() {
+        return ThreadLocalRandom.current().nextLong(baseMillis / 10 + 1, baseMillis / 5 + 2);
+    }
+
+    /** How long a candidate waits for votes. */
+    long ballotMillis() {
+        return ThreadLocalRandom.current().nextLong(baseMillis / 2, baseMillis + 1) + slowDiskMillis();
+    }
+
+    /**
+     * How long a leader goes on without hearing from a majority. Nothing that it does alone is acknowledged and reads
+     * use no lease, so this can be long enough that a pause of its own does not depose it.
+     */
+    int solitudeMillis() {
+        return 4 * baseMillis + slowDiskMillis();
+    }
+
+    private int slowDiskMillis() {
+        return System.nanoTime() - votedAtNanos < SLOW_VOTE_MEMORY_NANOS ? 4 * voteMillis : 0;
+    }
+}

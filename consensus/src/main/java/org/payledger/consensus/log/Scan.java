@@ -1,0 +1,87 @@
+package org.payledger.consensus.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.storage.UnknownFormat;
+
+/** Reads a log's segments, oldest first, and tells a torn tail from damage. */
+final class Scan {
+    private record Header(long serial, int recordBytes) {}
+
+    final Contents contents = new Contents();
+    /** The serial of the last sound batch, or 0. */
+    long serial;
+
+    /**
+     * Adds a segment's sound batches to the contents, and sets its end. Whether a bad batch at the end of a segment
+     * was torn shows in the next segment: only then does that one reuse its serial.
+     */
+    void read(Segment segment) throws IOException {
+        ByteBuffer file = segment.read(0, segment.allocated);
+        int offset = 0;
+        for (Header header; (header = header(file, offset, segment)) != null;) {
+            List<ByteBuffer> records = records(file, offset, header, segment);
+            if (records == null) break;
+            if (serial != 0 && header.serial() != serial + 1) {
+                throw new Damaged(segment.path, "batch " + header.serial() + " follows batch " + serial);
+            }
+            int at = offset + Batch.HEADER_BYTES;
+            for (ByteBuffer record : records) {
+                int length = Batch.FRAME_BYTES + record.remaining();
+                add(record, segment, at, length);
+                at += length;
+            }
+            serial = header.serial();
+            offset = Batch.roundUp(at);
+        }
+        segment.end = offset;
+        for (int later = offset + Batch.PAGE_BYTES; later < file.limit(); later += Batch.PAGE_BYTES) {
+            if (header(file, later, segment) != null) {
+                throw new Damaged(segment.path, "the batch at byte " + offset + " is bad, and others follow it");
+            }
+        }
+    }
+
+    /** Whether anything was ever written to a segment under its present name, judged by its first page. */
+    static boolean isStarted(Segment segment) throws IOException {
+        return header(segment.read(0, Batch.HEADER_BYTES), 0, segment) != null;
+    }
+
+    private void add(ByteBuffer record, Segment segment, int offset, int length) throws Damaged {
+        try {
+            if (record.get() == Batch.DATA) {
+                contents.add(record.getLong(), record.getLong(), segment, offset, length);
+            } else {
+                byte[] change = new byte[record.remaining()];
+                record.get(change);
+                contents.add(Batch.CHANGES.decode(change), segment);
+            }
+        } catch (RuntimeException e) {
+            throw new Damaged(segment.path, "the record at byte " + offset + " makes no sense (" + e + ")");
+        }
+    }
+
+    private static @Nullable Header header(ByteBuffer file, int offset, Segment segment) throws IOException {
+        if (file.limit() - offset < Batch.HEADER_BYTES) return null;
+        ByteBuffer body = Batch.body(file.slice(offset, Batch.HEADER_BYTES), 0, segment.number, offset);
+        if (body == null || body.remaining() != Batch.HEADER_BODY_BYTES) return null;
+        int version = body.getInt();
+        if (version != Batch.VERSION) throw new UnknownFormat(segment.path, "format version " + version);
+        return new Header(body.getLong(), body.getInt());
+    }
+
+    private static @Nullable List<ByteBuffer> records(ByteBuffer file, int offset, Header header, Segment segment) {
+        List<ByteBuffer> records = new ArrayList<>();
+        int first = offset + Batch.HEADER_BYTES;
+        for (int at = first; at - first < header.recordBytes();) {
+            ByteBuffer body = Batch.body(file, at, segment.number, at);
+            if (body == null) return null;
+            records.add(body);
+            at += Batch.FRAME_BYTES + body.remaining();
+        }
+        return records;
+    }
+}

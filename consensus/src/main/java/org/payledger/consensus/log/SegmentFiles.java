@@ -1,0 +1,103 @@
+package org.payledger.consensus.log;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.storage.files.Disk;
+
+/**
+ * The files of a log. Old ones are renamed to future numbers and written over, because syncing a file that does not
+ * grow is several times cheaper.
+ */
+final class SegmentFiles implements Closeable {
+    private static final int MAX_SPARES = 10;
+
+    private final Path directory;
+    private final Deque<Segment> used = new ArrayDeque<>();
+    private final Deque<Long> spares = new ArrayDeque<>();
+    private long highestNumber;
+
+    SegmentFiles(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Reads every file, and deletes those that hold nothing. */
+    synchronized void load(Scan scan) throws IOException {
+        List<Path> files = Disk.list(directory).stream()
+                .filter(file -> file.getFileName().toString().matches(Segment.NAME_PATTERN)).toList();
+        Deque<Path> blank = new ArrayDeque<>();
+        boolean pastTheEnd = false;
+        for (Path file : files) {
+            Segment segment = new Segment(directory, Segment.number(file));
+            used.add(segment);
+            highestNumber = segment.number;
+            // The first blank file may only look blank, having lost its first page.
+            if (!pastTheEnd || Scan.isStarted(segment)) scan.read(segment);
+            pastTheEnd = segment.end == 0;
+            if (pastTheEnd) {
+                used.removeLast().close();
+                blank.add(file);
+            }
+        }
+        // A process that was killed may have left its last batch in the page cache.
+        if (!used.isEmpty()) used.getLast().channel.force(false);
+        for (Path file : blank)
+            Files.delete(file);
+        Disk.sync(directory);
+    }
+
+    /** Starts the next segment. */
+    Segment next() throws IOException {
+        Long spare;
+        long number;
+        synchronized (this) {
+            spare = spares.poll();
+            number = spare != null ? spare : ++highestNumber;
+        }
+        Segment segment = new Segment(directory, number);
+        synchronized (this) {
+            used.add(segment);
+        }
+        if (spare == null) Disk.sync(directory);
+        return segment;
+    }
+
+    /** The oldest segment, if it holds only entries below an index and a later one has been written to. */
+    synchronized @Nullable Segment obsolete(long firstIndexKept) {
+        boolean followed = used.stream().skip(1).anyMatch(later -> later.end > 0);
+        return followed && used.getFirst().highestIndex < firstIndexKept ? used.getFirst() : null;
+    }
+
+    /** Takes the oldest segment out of the log. Only one thread may call this. */
+    void retireOldest() throws IOException {
+        Segment oldest;
+        long number;
+        synchronized (this) {
+            oldest = used.removeFirst();
+            number = spares.size() < MAX_SPARES ? ++highestNumber : 0;
+        }
+        oldest.close();
+        Path spare = number == 0 ? oldest.path : Files.move(oldest.path, Segment.path(directory, number));
+        Disk.sync(directory);
+        synchronized (this) {
+            // Files are used in the order of their numbers, so a spare that was overtaken meanwhile is of no use.
+            if (number == highestNumber) {
+                spares.add(number);
+                return;
+            }
+        }
+        Files.delete(spare);
+        Disk.sync(directory);
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        for (Segment segment : used)
+            segment.close();
+    }
+}
