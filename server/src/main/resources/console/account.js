@@ -36,7 +36,7 @@ function statementCard(account, initial) {
 export async function accountPage(id) {
   const account = await get(path`/v1/accounts/${id}`);
   const [entries, parts] = await Promise.all([statement(account), get(path`/v1/accounts/${id}/sub_accounts`)]);
-  const amount = value => money(value ?? 0, account.currency);
+  const amount = value => money(value, account.currency);
   return [
     heading(`${words(account.kind)} account`, account.id),
     el('div', { class: 'tiles' },

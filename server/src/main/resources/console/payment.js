@@ -57,5 +57,6 @@ export async function holdPage(id) {
       ['Customer', accountLink(hold.customer)], ['Merchant', accountLink(hold.merchant)],
       ['Created (UTC)', time(hold.created)], ['Expires (UTC)', time(hold.expires)],
       ['Payment', hold.payment && idLink(hold.payment)]])),
+    metadataCard(hold.metadata),
   ];
 }

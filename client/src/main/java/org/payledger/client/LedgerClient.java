@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
+import org.payledger.client.model.ApiKey;
 import org.payledger.client.model.Balance;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.ExceptionCase;
@@ -29,6 +30,7 @@ import org.payledger.client.model.Notification;
 import org.payledger.client.model.Page;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Problem;
+import org.payledger.client.model.Receipt;
 import org.payledger.client.model.Refund;
 import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Statement;
@@ -116,9 +118,9 @@ public final class LedgerClient {
     }
 
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
-    public CompletableFuture<Outcome<Notification>> report(Notification notification) {
+    public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
         if (notifications == null) throw new IllegalStateException("build the client with a webhook secret");
-        return notifications.submit(notification, timeout, answer -> notification);
+        return notifications.submit(notification, timeout, as(Receipt.class));
     }
 
     public Optional<Account> account(String id) {
@@ -171,7 +173,7 @@ public final class LedgerClient {
     }
 
     public Optional<Transfer> findTransfer(String id) {
-        return find(Query.of("/v1/transfers/%s", id), "transfer_not_found", Transfer.class);
+        return find(Query.of("/v1/transfers/%s", id), "transaction_not_found", Transfer.class);
     }
 
     public Optional<Transaction> transaction(String id) {
@@ -222,6 +224,19 @@ public final class LedgerClient {
 
     public void closeException(String id, String note) {
         post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note));
+    }
+
+    public List<ApiKey> apiKeys() {
+        return page(get("/v1/api_keys"), ApiKey.class).data();
+    }
+
+    /** Creates a key. If an answer is lost, the retry leaves a second key whose secret nobody has. */
+    public ApiKey createApiKey(String name, String role) {
+        return as(ApiKey.class).apply(post("/v1/api_keys", Map.of("name", name, "role", role)));
+    }
+
+    public void revokeApiKey(String id) {
+        delete(Query.of("/v1/api_keys/%s", id).text());
     }
 
     /** Reads any path, such as {@code /v1/status}. */

@@ -1,7 +1,6 @@
 package org.payledger.client.model;
 
 import java.math.BigInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An account and its balance.
@@ -9,5 +8,5 @@ import org.jspecify.annotations.Nullable;
  * @param available what it can spend: {@code balance + creditLimit - held - owed}
  * @param subAccounts the number of shards that hold its entries
  */
-public record Account(String id, String kind, String currency, BigInteger balance, @Nullable BigInteger available,
-        @Nullable BigInteger held, @Nullable BigInteger owed, @Nullable Long creditLimit, int subAccounts) {}
+public record Account(String id, String kind, String currency, BigInteger balance, BigInteger available,
+        BigInteger held, BigInteger owed, long creditLimit, int subAccounts) {}

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Money set aside for a payment. It ends exactly once. */
 public record Hold(String id, Status status, String customer, String merchant, long amount, String currency,
-        Instant expires, Instant created, @Nullable String payment) {
+        Map<String, String> metadata, Instant expires, Instant created, @Nullable String payment) {
     /** Whether the hold has ended, and how. */
     public enum Status {
         OPEN, CAPTURED, VOIDED, EXPIRED

@@ -19,7 +19,4 @@ public record Payment(String id, Status status, String customer, String merchant
 
     /** A refund or a dispute. */
     public record Adjustment(String id, long amount, String status) {}
-
-    /** What the payment has moved to or from one account so far. */
-    public record Net(String account, long amount) {}
 }

@@ -26,8 +26,7 @@ public final class Views {
     public void account(Account account) {
         output.print(account, () -> {
             var fields = new Fields(account.currency()).text("id", account.id()).text("kind", account.kind())
-                    .money("balance", account.balance());
-            if (account.available() != null) fields.money("available", account.available());
+                    .money("balance", account.balance()).money("available", account.available());
             output.fields(fields.unlessZero("held", account.held()).unlessZero("owed", account.owed())
                     .unlessZero("credit limit", account.creditLimit()).text("sub-accounts", account.subAccounts()).all);
         });
@@ -57,7 +56,7 @@ public final class Views {
         output.print(hold, () -> output.fields(new Fields(hold.currency()).text("id", hold.id())
                 .text("status", hold.status()).text("customer", hold.customer()).text("merchant", hold.merchant())
                 .money("amount", hold.amount()).text("created", hold.created()).text("expires", hold.expires())
-                .text("payment", hold.payment()).all));
+                .text("payment", hold.payment()).metadata(hold.metadata()).all));
     }
 
     public void transaction(Transaction transaction) {
@@ -109,8 +108,8 @@ public final class Views {
             return text(label, Money.format(new BigInteger(minorUnits.toString()), currency));
         }
 
-        Fields unlessZero(String label, @Nullable Number minorUnits) {
-            return minorUnits == null || minorUnits.doubleValue() == 0 ? this : money(label, minorUnits);
+        Fields unlessZero(String label, Number minorUnits) {
+            return minorUnits.doubleValue() == 0 ? this : money(label, minorUnits);
         }
 
         void adjustment(String kind, Payment.Adjustment part) {

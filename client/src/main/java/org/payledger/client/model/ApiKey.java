@@ -1,0 +1,18 @@
+package org.payledger.client.model;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A credential.
+ *
+ * @param role {@code read-only}, {@code read-write} or {@code admin}
+ * @param secret given only when the key is created
+ */
+public record ApiKey(String id, String name, String role, @Nullable Instant created, @Nullable String secret) {
+    /** Leaves the secret out, so that it cannot reach a log. */
+    @Override
+    public String toString() {
+        return id + " (" + name + ", " + role + ")";
+    }
+}
