@@ -61,12 +61,13 @@ export function clusterMap(status) {
 
   const group = (title, members) => el('div', { class: 'group' }, el('h3', {}, title),
     el('div', { class: 'cells' }, members));
-  const zones = Map.groupBy(nodes.values(), node => node.zone || 'Nodes');
+  const byZone = Map.groupBy(nodes.values(), node => node.zone ?? '');
+  const zones = byZone.size > MOST_CARDS ? [['', [...nodes.values()]]] : [...byZone];
   const map = el('div', { class: dense ? 'map dense' : 'map', onpointerleave: () => light(hint, []) },
     el('ul', { class: 'trouble' }, trouble('shard', shards, ['no_leader', 'degraded']),
       trouble('node', [...nodes.values()], ['down', 'catching_up'])),
-    el('div', { class: 'zones' }, [...zones].map(([zone, members]) =>
-      group(`${zone} · ${count(members.length, 'node')}`, members.map(nodeCell)))),
+    el('div', { class: 'zones' }, zones.map(([zone, members]) =>
+      group(`${zone && `${zone} · `}${count(members.length, 'node')}`, members.map(nodeCell)))),
     group(count(shards.length, 'shard'), shards.map(shardCell)), detail);
   return card('Shards and replicas', legend(dense
     ? [['good', 'healthy'], ['good leads', 'leads a shard'], ['warn', 'catching up or degraded'],

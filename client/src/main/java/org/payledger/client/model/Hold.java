@@ -1,6 +1,7 @@
 package org.payledger.client.model;
 
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Money set aside for a payment. It ends exactly once. */
