@@ -1,0 +1,102 @@
+package org.payledger.storage.lsm;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Where each block of a run lies, and its <b>separator</b>: the shortest start of its first key that is above every
+ * key before it. Four columns follow each other: the separators' {@linkplain Bytes#prefix prefixes}, the blocks' end
+ * offsets, the separators' end offsets, and the separators.
+ */
+final class BlockIndex {
+    static final int FIXED_BYTES_PER_BLOCK = 2 * Long.BYTES + Integer.BYTES;
+
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private final MemorySegment columns;
+    private final int blocks;
+
+    BlockIndex(MemorySegment columns, int blocks) {
+        this.columns = columns;
+        this.blocks = blocks;
+    }
+
+    int blocks() {
+        return blocks;
+    }
+
+    /** The offset of a block in the file; for the block after the last, the end of the blocks. */
+    long start(int block) {
+        return block == 0 ? 0 : columns.getAtIndex(LONG, blocks + block - 1L);
+    }
+
+    /** The only block that can hold a key. */
+    int blockOf(byte[] key, long prefix) {
+        int low = 0;
+        for (int high = blocks - 1; low < high;) {
+            int middle = (low + high + 1) >>> 1;
+            long separator = columns.getAtIndex(LONG, middle);
+            if (separator < prefix || (separator == prefix && separatorAtMost(middle, key))) low = middle;
+            else
+                high = middle - 1;
+        }
+        return low;
+    }
+
+    private boolean separatorAtMost(int block, byte[] key) {
+        long end = 2L * Long.BYTES * blocks + (long) Integer.BYTES * block;
+        int from = columns.get(INT, end - Integer.BYTES);
+        int length = columns.get(INT, end) - from;
+        long start = (long) FIXED_BYTES_PER_BLOCK * blocks + from;
+        for (int i = Long.BYTES; i < Math.min(length, key.length); i++) {
+            int order = Byte.compareUnsigned(columns.get(ValueLayout.JAVA_BYTE, start + i), key[i]);
+            if (order != 0) return order < 0;
+        }
+        return length <= key.length;
+    }
+
+    /** Collects the index while a run is written. */
+    static final class Builder {
+        private final ByteArrayOutputStream separators = new ByteArrayOutputStream();
+        private long[] prefixes = new long[64];
+        private long[] blockEnds = new long[64];
+        private int[] separatorEnds = new int[64];
+        private int blocks;
+
+        int blocks() {
+            return blocks;
+        }
+
+        void startBlock(Row first, int separatorLength) {
+            if (blocks == prefixes.length) {
+                prefixes = Arrays.copyOf(prefixes, 2 * blocks);
+                blockEnds = Arrays.copyOf(blockEnds, 2 * blocks);
+                separatorEnds = Arrays.copyOf(separatorEnds, 2 * blocks);
+            }
+            prefixes[blocks] = Bytes.prefix(first.key, first.keyOffset, separatorLength);
+            separators.write(first.key, first.keyOffset, separatorLength);
+            separatorEnds[blocks] = separators.size();
+        }
+
+        void endBlock(long offset) {
+            blockEnds[blocks++] = offset;
+        }
+
+        /** Returns the number of bytes written. */
+        long writeTo(OutputStream out) throws IOException {
+            ByteBuffer fixed = ByteBuffer.allocate(FIXED_BYTES_PER_BLOCK * blocks).order(ByteOrder.LITTLE_ENDIAN);
+            fixed.asLongBuffer().put(prefixes, 0, blocks).put(blockEnds, 0, blocks);
+            fixed.position(2 * Long.BYTES * blocks).asIntBuffer().put(separatorEnds, 0, blocks);
+            out.write(fixed.array());
+            separators.writeTo(out);
+            return (long) fixed.capacity() + separators.size();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package org.payledger.storage.lsm;
+
+import java.util.Arrays;
+
+/**
+ * Sorts a memtable's keys when a scan or a flush first needs them, and after that only the new ones. Thread-safe: a
+ * race repeats work.
+ */
+final class KeyOrder {
+    private static final long ADDRESS_MASK = (1L << Entries.ADDRESS_BITS) - 1;
+
+    private final Entries entries;
+    private volatile int[] known = {};
+
+    KeyOrder(Entries entries) {
+        this.entries = entries;
+    }
+
+    /** At least the first {@code count} of the addresses, in key order. Their keys differ, and the list only grows. */
+    int[] of(int[] addresses, int count) {
+        int[] old = known;
+        if (old.length >= count) return old;
+        long[] fresh = new long[count - old.length];
+        for (int i = 0; i < fresh.length; i++)
+            fresh[i] = addresses[old.length + i];
+        sort(fresh, 0, fresh.length, 0);
+
+        int[] merged = new int[count];
+        Row row = new Row();
+        int taken = 0;
+        for (int i = 0; i < fresh.length; i++) {
+            int address = (int) (fresh[i] & ADDRESS_MASK);
+            if (taken < old.length) {
+                entries.point(row, address);
+                int below = lowerBound(old, taken, row.copyKey());
+                System.arraycopy(old, taken, merged, taken + i, below - taken);
+                taken = below;
+            }
+            merged[taken + i] = address;
+        }
+        System.arraycopy(old, taken, merged, taken + fresh.length, old.length - taken);
+        known = merged;
+        return merged;
+    }
+
+    /** The index of the first sorted address, at {@code from} or later, whose key is at least the given one. */
+    int lowerBound(int[] sorted, int from, byte[] key) {
+        Row row = new Row();
+        int low = from;
+        for (int high = sorted.length; low < high;) {
+            int middle = (low + high) >>> 1;
+            entries.point(row, sorted[middle]);
+            if (row.compareKey(key, 0, key.length) < 0) low = middle + 1;
+            else
+                high = middle;
+        }
+        return low;
+    }
+
+    /** Sorts numbers that hold four bytes of the key above the address, and then each tie by the next four bytes. */
+    private void sort(long[] items, int from, int to, int startDepth) {
+        int depth = startDepth;
+        while (to - from > 1 && !loadDigits(items, from, to, depth))
+            depth += Integer.BYTES;
+        Arrays.sort(items, from, to);
+        for (int start = from, end; start < to; start = end) {
+            end = start + 1;
+            while (end < to && (items[end] ^ items[start]) >>> Entries.ADDRESS_BITS == 0)
+                end++;
+            if (end - start > 1) sort(items, start, end, depth + Integer.BYTES);
+        }
+    }
+
+    /** Returns whether the digits differ. */
+    private boolean loadDigits(long[] items, int from, int to, int depth) {
+        long differences = 0;
+        for (int i = from; i < to; i++) {
+            long address = items[i] & ADDRESS_MASK;
+            items[i] = entries.digit((int) address, depth) << Entries.ADDRESS_BITS | address;
+            differences |= items[i] ^ items[from];
+        }
+        return differences >>> Entries.ADDRESS_BITS != 0;
+    }
+}

@@ -1,0 +1,68 @@
+package org.payledger.storage.lsm;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Table;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.StoreView;
+
+/** Reads all of a store's trees. The store reads through one too, whose fields it keeps up to date. */
+final class LsmView implements StoreView {
+    final TreeReader[] trees;
+    /** The records after the journal's last full page. */
+    final byte[][] journalTail;
+    long lastPosition;
+    private final Path home;
+    private boolean closed;
+
+    LsmView(Path home, TreeReader[] trees, byte[][] journalTail, long lastPosition) {
+        this.home = home;
+        this.trees = trees;
+        this.journalTail = journalTail;
+        this.lastPosition = lastPosition;
+    }
+
+    /** Closed trees' memory is reused, so reading them could give wrong rows. */
+    void requireOpen() {
+        if (closed) throw new IllegalStateException("the store or view of " + home + " is closed");
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+        requireOpen();
+        Row row = trees[table.ordinal()].find(key);
+        return row == null || row.deleted() ? null : row.copyValue();
+    }
+
+    @Override
+    public void scan(Table table, byte[] from, RowVisitor visitor) {
+        requireOpen();
+        trees[table.ordinal()].scan(from, visitor);
+    }
+
+    @Override
+    public long lastPosition() {
+        return lastPosition;
+    }
+
+    @Override
+    public byte[] read(long position) {
+        requireOpen();
+        if (position < 1 || position > lastPosition) {
+            throw new IllegalArgumentException("no position " + position + " in a journal of " + lastPosition);
+        }
+        int index = JournalPage.indexOf(position);
+        if (position > lastPosition - lastPosition % JournalPage.RECORDS) return journalTail[index];
+        Row page = trees[Shape.JOURNAL].find(JournalPage.key(position));
+        if (page == null) throw new DamagedStore(home, "journal position " + position + " is missing");
+        return JournalPage.record(page, index);
+    }
+
+    @Override
+    public void close() {
+        if (closed) return;
+        closed = true;
+        for (TreeReader tree : trees)
+            tree.close();
+    }
+}

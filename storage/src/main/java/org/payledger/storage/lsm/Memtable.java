@@ -1,0 +1,177 @@
+package org.payledger.storage.lsm;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recent rows of one table, under an open-addressing hash index. One thread writes. Others read it as it was at a
+ * {@link Mark}: a row that a pinned mark can see is never changed in place, but gets a new version that leads back to
+ * the old one.
+ */
+final class Memtable extends Counted {
+    /** The memtable at one moment: the end of its entries, and the first version of each key. */
+    record Mark(int end, int[] firstVersions, int keys) {}
+
+    /** Stands for a mark's end where every version counts. */
+    static final int LATEST = Integer.MAX_VALUE;
+
+    private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final int INDEX_BYTES_PER_KEY = 28;
+    /** Callers choose their keys, and must not be able to choose their slots. */
+    private static final long SCRAMBLER = ThreadLocalRandom.current().nextLong() | 1;
+
+    private final Entries entries;
+    private final KeyOrder order;
+    private final AtomicInteger pins = new AtomicInteger();
+    /** Each holds 32 bits of the key's hash, whose highest bits choose its place, above its newest version's address. */
+    private volatile long[] slots;
+    private int[] firstVersions;
+    private int keys;
+    private int pinnedEnd;
+    private long lowestPrefix = Long.MAX_VALUE;
+    private long highestPrefix = Long.MIN_VALUE;
+
+    Memtable(ChunkPool pool, int expectedKeys) {
+        entries = new Entries(pool);
+        order = new KeyOrder(entries);
+        slots = new long[2 * Integer.highestOneBit(Math.max(8, expectedKeys + expectedKeys / 2))];
+        firstVersions = new int[capacity(slots)];
+    }
+
+    private static int capacity(long[] slots) {
+        return slots.length / 4 * 3;
+    }
+
+    int keys() {
+        return keys;
+    }
+
+    long bytes() {
+        return entries.bytes() + (long) keys * INDEX_BYTES_PER_KEY;
+    }
+
+    boolean crowded() {
+        return entries.crowded();
+    }
+
+    /** Writes a row, or a tombstone if the value's length is given as {@link Row#DELETED}. */
+    void put(byte[] key, byte[] value, int valueLength) {
+        if (key.length > Entries.MAX_KEY_BYTES) throw new IllegalArgumentException("a key of " + key.length + " bytes");
+        if (keys == firstVersions.length) grow();
+        long[] table = slots;
+        int tag = tag(Bytes.hash(key, 0, key.length));
+        int place = place(table, tag, key, 0, key.length);
+        int previous = place < 0 ? Entries.NONE : (int) table[place];
+        if (previous != Entries.NONE && (previous >= pinnedEnd || pins.get() == 0)
+                && entries.overwrite(previous, value, valueLength)) {
+            return;
+        }
+        int address = entries.append(previous, key, value, valueLength);
+        if (previous == Entries.NONE) {
+            firstVersions[keys++] = address;
+            long prefix = Bytes.prefix(key, 0, key.length);
+            lowestPrefix = Math.min(lowestPrefix, prefix);
+            highestPrefix = Math.max(highestPrefix, prefix);
+        }
+        SLOTS.setRelease(table, place < 0 ? ~place : place, (long) tag << Integer.SIZE | address);
+    }
+
+    /** Points the row at the key's newest version below a mark's end, if it has one. */
+    boolean find(Probe probe, int end, Row row) {
+        if (probe.prefix < lowestPrefix || probe.prefix > highestPrefix) return false;
+        int address = newest(probe.hash, probe.key, 0, probe.key.length, end);
+        if (address == Entries.NONE) return false;
+        entries.point(row, address);
+        return true;
+    }
+
+    private int newest(long hash, byte[] key, int offset, int length, int end) {
+        long[] table = slots;
+        int place = place(table, tag(hash), key, offset, length);
+        if (place < 0) return Entries.NONE;
+        int address = (int) (long) SLOTS.getAcquire(table, place);
+        while (address >= end)
+            address = entries.previous(address);
+        return address;
+    }
+
+    /** The key's slot, or the complement of the empty slot where it would go. */
+    private int place(long[] table, int tag, byte[] key, int offset, int length) {
+        for (int at = home(table, tag);; at = (at + 1) & (table.length - 1)) {
+            long slot = (long) SLOTS.getAcquire(table, at);
+            if (slot == 0) return ~at;
+            if ((int) (slot >>> Integer.SIZE) == tag && entries.hasKey((int) slot, key, offset, length)) return at;
+        }
+    }
+
+    private static int tag(long hash) {
+        return (int) ((hash * SCRAMBLER) >>> Integer.SIZE);
+    }
+
+    private static int home(long[] table, int tag) {
+        return tag >>> (Integer.numberOfLeadingZeros(table.length) + 1);
+    }
+
+    private void grow() {
+        long[] larger = new long[2 * slots.length];
+        for (long slot : slots) {
+            if (slot == 0) continue;
+            int at = home(larger, (int) (slot >>> Integer.SIZE));
+            while (larger[at] != 0)
+                at = (at + 1) & (larger.length - 1);
+            larger[at] = slot;
+        }
+        firstVersions = Arrays.copyOf(firstVersions, capacity(larger));
+        slots = larger;
+    }
+
+    /** Good until the next write. Only the writer may ask, unless the memtable is frozen. */
+    Mark mark() {
+        return new Mark(entries.end(), firstVersions, keys);
+    }
+
+    /** A mark that stays good until {@link #unpin}. Only the writer may ask. */
+    Mark pin() {
+        retain();
+        pins.incrementAndGet();
+        pinnedEnd = entries.end();
+        return mark();
+    }
+
+    void unpin() {
+        pins.decrementAndGet();
+        release();
+    }
+
+    Cursor cursor(Mark mark, byte[] from) {
+        int[] sorted = order.of(mark.firstVersions(), mark.keys());
+        return new Cursor() {
+            private final Row row = new Row();
+            private int index = order.lowerBound(sorted, 0, from);
+
+            @Override
+            public @Nullable Row next() {
+                while (index < sorted.length) {
+                    int address = sorted[index++];
+                    if (address >= mark.end()) continue;
+                    entries.point(row, address);
+                    if (entries.replaced(address)) {
+                        long hash = Bytes.hash(row.key, row.keyOffset, row.keyLength);
+                        entries.point(row, newest(hash, row.key, row.keyOffset, row.keyLength, mark.end()));
+                    }
+                    return row;
+                }
+                return null;
+            }
+        };
+    }
+
+    @Override
+    void dispose() {
+        entries.recycle();
+    }
+}

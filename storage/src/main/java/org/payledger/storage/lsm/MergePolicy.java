@@ -1,0 +1,57 @@
+package org.payledger.storage.lsm;
+
+import java.util.List;
+
+/** Chooses which neighbouring runs of a tree to merge next. Runs are listed newest first. */
+final class MergePolicy {
+    /** The runs from one index up to, but not including, another. */
+    record Span(int from, int to) {
+        static final Span NONE = new Span(0, 0);
+
+        int size() {
+            return to - from;
+        }
+    }
+
+    /** Runs below this size count as equal, as merging them costs next to nothing. */
+    private static final long SMALL_BYTES = 64 << 10;
+
+    private MergePolicy() {}
+
+    /** Never mixes an expiring table's time buckets, so that each can be dropped whole. */
+    static Span choose(Shape shape, List<RunInfo> runs, Retention retention) {
+        long bucketMicros = shape.expires() ? retention.bucketMicros() : Long.MAX_VALUE;
+        for (int from = 0, to; from < runs.size(); from = to) {
+            long bucket = runs.get(from).newestMicros() / bucketMicros;
+            to = from;
+            while (to < runs.size() && runs.get(to).newestMicros() / bucketMicros == bucket
+                    && runs.get(to).fileBytes() < shape.use().settledBytes) {
+                to++;
+            }
+            // Each run of a finished bucket would cost every new key one more filter probe, for a month.
+            boolean finished = shape.use() == Shape.Use.RANDOM && bucket < retention.nowMicros() / bucketMicros;
+            int count = finished ? to - from : ripe(shape.use(), runs.subList(from, to));
+            if (count > 1) return new Span(from, from + count);
+            if (to == from) to++;
+        }
+        return Span.NONE;
+    }
+
+    /**
+     * How many of the newest runs to merge: down to the oldest one that the newer ones together outweigh enough, so
+     * that a row is rewritten once for each multiplication of its run by the fan-in.
+     */
+    private static int ripe(Shape.Use use, List<RunInfo> runs) {
+        int count = 0;
+        long newerBytes = 0;
+        for (int i = 0; i < runs.size(); i++) {
+            long bytes = Math.max(SMALL_BYTES, runs.get(i).fileBytes());
+            boolean outweighed = i + 1 >= use.fanIn && newerBytes >= bytes * (use.fanIn - 2);
+            // Old versions and tombstones leave only in a merge with the oldest run. This bounds them to its size.
+            boolean bloated = use == Shape.Use.REWRITTEN && i == runs.size() - 1 && i >= 2 && newerBytes >= bytes;
+            if (outweighed || bloated) count = i + 1;
+            newerBytes += bytes;
+        }
+        return count;
+    }
+}

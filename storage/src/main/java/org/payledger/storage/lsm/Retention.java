@@ -1,0 +1,16 @@
+package org.payledger.storage.lsm;
+
+/** The ledger's time, and the time before which rows have expired; 0 if they never do. */
+record Retention(long nowMicros, long expiredBeforeMicros) {
+    static final Retention UNKNOWN = new Retention(0, 0);
+
+    private static final int BUCKETS = 31;
+    private static final long SECOND_MICROS = 1_000_000;
+
+    /** The width of a time bucket: about a day, at the default retention. */
+    long bucketMicros() {
+        if (expiredBeforeMicros == 0) return Long.MAX_VALUE;
+        double seconds = ((double) nowMicros - expiredBeforeMicros) / BUCKETS / SECOND_MICROS;
+        return Math.clamp(Math.round(seconds), 1, Long.MAX_VALUE / SECOND_MICROS) * SECOND_MICROS;
+    }
+}

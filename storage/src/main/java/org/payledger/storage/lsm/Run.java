@@ -1,0 +1,76 @@
+package org.payledger.storage.lsm;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * An open run. Its filter and index are checked once and then kept outside the heap, where damage to the file cannot
+ * turn into a false "no such key". Thread-safe.
+ */
+final class Run extends Counted {
+    final RunInfo info;
+    final RunFile file;
+    final BloomFilter filter;
+    final BlockIndex index;
+    private final Arena arena = Arena.ofShared();
+    private final Consumer<Run> whenUnused;
+
+    Run(Path path, RunInfo info, Consumer<Run> whenUnused) throws IOException {
+        this.info = info;
+        this.whenUnused = whenUnused;
+        file = new RunFile(path);
+        try {
+            MemorySegment summary = readSummary(path);
+            filter = new BloomFilter(summary.asSlice(0, info.filterBytes()), info.denseFilter());
+            index = new BlockIndex(summary.asSlice(info.filterBytes()), info.blocks());
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private MemorySegment readSummary(Path path) throws IOException {
+        if (Files.notExists(path)) throw file.damaged("the file is missing");
+        if (Files.size(path) != info.fileBytes()) {
+            throw file.damaged("it has " + Files.size(path) + " bytes, not " + info.fileBytes());
+        }
+        MemorySegment summary = arena.allocate(info.summaryBytes(), BloomFilter.LINE_BYTES);
+        byte[] buffer = new byte[(int) Math.min(1 << 18, summary.byteSize())];
+        CRC32C crc = new CRC32C();
+        for (long at = 0; at < summary.byteSize(); at += buffer.length) {
+            int length = (int) Math.min(buffer.length, summary.byteSize() - at);
+            file.read(info.blockBytes() + at, buffer, length);
+            crc.update(buffer, 0, length);
+            MemorySegment.copy(buffer, 0, summary, ValueLayout.JAVA_BYTE, at, length);
+        }
+        if ((int) crc.getValue() != info.summaryChecksum()) throw file.damaged("its index fails its checksum");
+        return summary;
+    }
+
+    boolean mayHold(Probe probe) {
+        return probe.prefix >= info.lowestPrefix() && probe.prefix <= info.highestPrefix()
+                && filter.mayHold(probe.hash);
+    }
+
+    Cursor cursor(byte[] from) {
+        RunCursor cursor = new RunCursor(this);
+        cursor.seek(from, Bytes.prefix(from, 0, from.length));
+        return cursor;
+    }
+
+    @Override
+    void dispose() {
+        whenUnused.accept(this);
+    }
+
+    void close() throws IOException {
+        arena.close();
+        file.closeIdle();
+    }
+}

@@ -1,0 +1,90 @@
+package org.payledger.storage.lsm;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.storage.DamagedStore;
+
+/** Decodes the rows that a {@link RunWriter} wrote. It can be moved to another run, to reuse its buffers. */
+final class RunCursor extends Row implements Cursor {
+    private final BlockReader blocks;
+    private int block;
+    private int at;
+    /** Whether {@link #seek} stopped at a row that {@link #next} has yet to give. */
+    private boolean waiting;
+
+    RunCursor(Run run) {
+        blocks = new BlockReader(run);
+    }
+
+    /** Moves to the row of a key, if the run has one. */
+    boolean find(Run run, Probe probe) {
+        blocks.switchTo(run);
+        seek(probe.key, probe.prefix);
+        return waiting && compareKey(probe.key, 0, probe.key.length) == 0;
+    }
+
+    /** Moves to just before the first row whose key is at least the given one. Reads only one block. */
+    void seek(byte[] from, long prefix) {
+        enter(blocks.run().index.blockOf(from, prefix));
+        waiting = false;
+        while (!waiting && at < blocks.end) {
+            decode();
+            long own = prefix();
+            waiting = own > prefix || (own == prefix && compareKey(from, 0, from.length) >= 0);
+        }
+    }
+
+    @Override
+    public @Nullable Row next() {
+        if (waiting) {
+            waiting = false;
+            return this;
+        }
+        if (at == blocks.end) {
+            if (block + 1 == blocks.run().index.blocks()) return null;
+            enter(block + 1);
+        }
+        decode();
+        return this;
+    }
+
+    private void enter(int number) {
+        blocks.load(number);
+        block = number;
+        value = blocks.rows;
+        at = blocks.start;
+        keyLength = 0;
+        valueLength = 0;
+    }
+
+    private void decode() {
+        int header = readVarint();
+        int shared = header >>> 1;
+        if (shared > keyLength) throw malformed();
+        if ((header & 1) != 0) {
+            keyLength = readVarint();
+            valueLength = readVarint() - 1;
+            if (keyLength < shared || keyLength > Entries.MAX_KEY_BYTES) throw malformed();
+            if (key.length < keyLength) key = Bytes.atLeast(key, keyLength);
+        }
+        int rest = keyLength - shared;
+        int valueBytes = Math.max(valueLength, 0);
+        if (valueBytes > blocks.end - at - rest) throw malformed();
+        System.arraycopy(value, at, key, shared, rest);
+        valueOffset = at + rest;
+        at = valueOffset + valueBytes;
+    }
+
+    private int readVarint() {
+        int number = 0;
+        for (int shift = 0; shift < Integer.SIZE && at < blocks.end; shift += 7) {
+            byte next = value[at++];
+            number |= (next & 0x7F) << shift;
+            if (next >= 0 && number >= 0) return number;
+        }
+        throw malformed();
+    }
+
+    private DamagedStore malformed() {
+        return blocks.run().file.damaged("block " + block + " holds a malformed row");
+    }
+}

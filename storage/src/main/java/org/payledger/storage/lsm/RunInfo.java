@@ -1,0 +1,44 @@
+package org.payledger.storage.lsm;
+
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * What the manifest says of a run. Its file is the blocks, then the filter, then the index.
+ *
+ * @param tree the name of its table, or of the journal
+ * @param file its name, which is unique among all stores
+ * @param summaryChecksum the CRC-32C of the filter and the index
+ * @param newestMicros the ledger's time at or after its last write
+ */
+record RunInfo(String tree, String file, long rows, int blocks, boolean compressed, long blockBytes, long filterBytes,
+        boolean denseFilter, long indexBytes, int summaryChecksum, long lowestPrefix, long highestPrefix,
+        long newestMicros) {
+    static final String SUFFIX = ".run";
+
+    private static final Pattern FILE = Pattern.compile("[a-z0-9_-]+" + Pattern.quote(SUFFIX));
+    private static final long MAX_BYTES = 1L << 50;
+
+    RunInfo {
+        if (!FILE.matcher(file).matches() || rows < 1 || blocks < 1 || blockBytes < blocks || filterBytes < 0
+                || indexBytes < (long) blocks * BlockIndex.FIXED_BYTES_PER_BLOCK
+                || (blockBytes | filterBytes | indexBytes) >= MAX_BYTES) {
+            throw new IllegalArgumentException("impossible run " + file);
+        }
+    }
+
+    long summaryBytes() {
+        return filterBytes + indexBytes;
+    }
+
+    long fileBytes() {
+        return blockBytes + summaryBytes();
+    }
+
+    /** A block's CRC-32C, mixed with its file and number so that an intact block in the wrong place fails too. */
+    static int blockChecksum(String file, int block, byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue() ^ (file.hashCode() + block);
+    }
+}

@@ -1,0 +1,156 @@
+package org.payledger.storage.lsm;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one run. A block is rows, compressed together if the shape says so, then a checksum. A row is:
+ *
+ * <pre>
+ * varint  2 * the bytes that its key shares with the one before, plus 1 if the next two numbers follow
+ * varint  key length         } only where either differs from the row before,
+ * varint  value length + 1   } which it always does at the start of a block
+ * the rest of the key | the value
+ * </pre>
+ */
+final class RunWriter implements AutoCloseable {
+    private static final int BUFFER_BYTES = 1 << 16;
+    /** Syncing as it goes keeps a large file from holding up the replicated log's syncs all at once. */
+    private static final int SYNC_BYTES = 4 << 20;
+
+    private final Shape shape;
+    private final String name;
+    private final FileOutputStream file;
+    private final OutputStream out;
+    private final Arena arena = Arena.ofConfined();
+    private final MemorySegment filterBits;
+    private final BloomFilter filter;
+    private final BlockIndex.Builder index = new BlockIndex.Builder();
+    private final @Nullable ZstdCompressCtx compressor;
+    /** Hashes enter the filter in batches, so that their cache misses overlap. */
+    private final long[] hashes = new long[256];
+    private int waitingHashes;
+    private byte[] block = Bytes.NONE;
+    private byte[] compressed = Bytes.NONE;
+    private int blockLength;
+    private byte[] lastKey = Bytes.NONE;
+    private int lastKeyLength;
+    private int lastValueLength;
+    private long lowestPrefix;
+    private long rows;
+    private long written;
+    private long synced;
+
+    RunWriter(Shape shape, Path path, long maxRows) throws IOException {
+        this.shape = shape;
+        name = path.getFileName().toString();
+        file = new FileOutputStream(path.toFile());
+        out = new BufferedOutputStream(file, BUFFER_BYTES);
+        filterBits = arena.allocate(shape.filterBytes(maxRows), BloomFilter.LINE_BYTES);
+        filter = new BloomFilter(filterBits, shape.denseFilter());
+        compressor = shape.compressed() ? new ZstdCompressCtx().setLevel(1) : null;
+    }
+
+    /** Rows come in ascending key order. */
+    void add(Row row) throws IOException {
+        int common = Arrays.mismatch(lastKey, 0, lastKeyLength, row.key, row.keyOffset, row.keyOffset + row.keyLength);
+        if (rows == 0) {
+            common = 0;
+            lowestPrefix = row.prefix();
+        } else if (common < 0 || common == row.keyLength || (common < lastKeyLength
+                && Byte.compareUnsigned(row.key[row.keyOffset + common], lastKey[common]) < 0)) {
+            throw new IllegalStateException("rows out of order in " + name);
+        }
+        boolean first = blockLength == 0;
+        if (first) index.startBlock(row, rows == 0 ? 0 : common + 1);
+        encode(row, first ? 0 : common, first || row.keyLength != lastKeyLength || row.valueLength != lastValueLength);
+        if (lastKey.length < row.keyLength) lastKey = new byte[2 * row.keyLength];
+        System.arraycopy(row.key, row.keyOffset, lastKey, 0, row.keyLength);
+        lastKeyLength = row.keyLength;
+        lastValueLength = row.valueLength;
+        rows++;
+        if (filterBits.byteSize() > 0) {
+            hashes[waitingHashes++] = Bytes.hash(row.key, row.keyOffset, row.keyLength);
+            if (waitingHashes == hashes.length) addHashes();
+        }
+        if (blockLength >= shape.blockBytes()) endBlock();
+    }
+
+    private void encode(Row row, int shared, boolean newLengths) {
+        int valueBytes = Math.max(row.valueLength, 0);
+        int needed = blockLength + 3 * Bytes.MAX_VARINT_BYTES + row.keyLength + valueBytes + Integer.BYTES;
+        if (block.length < needed) block = Bytes.atLeast(block, needed);
+        int at = Bytes.putVarint(block, blockLength, 2 * shared + (newLengths ? 1 : 0));
+        if (newLengths) at = Bytes.putVarint(block, Bytes.putVarint(block, at, row.keyLength), row.valueLength + 1);
+        System.arraycopy(row.key, row.keyOffset + shared, block, at, row.keyLength - shared);
+        at += row.keyLength - shared;
+        System.arraycopy(row.value, row.valueOffset, block, at, valueBytes);
+        blockLength = at + valueBytes;
+    }
+
+    private void addHashes() {
+        for (int i = 0; i < waitingHashes; i++)
+            filter.add(hashes[i]);
+        waitingHashes = 0;
+    }
+
+    private void endBlock() throws IOException {
+        byte[] stored = block;
+        int length = blockLength;
+        if (compressor != null) {
+            int bound = (int) Zstd.compressBound(blockLength);
+            compressed = Bytes.atLeast(compressed, bound + Integer.BYTES);
+            stored = compressed;
+            length = compressor.compressByteArray(stored, 0, bound, block, 0, blockLength);
+        }
+        Bytes.putInt(stored, length, RunInfo.blockChecksum(name, index.blocks(), stored, 0, length));
+        out.write(stored, 0, length + Integer.BYTES);
+        written += length + Integer.BYTES;
+        index.endBlock(written);
+        blockLength = 0;
+        if (written - synced >= SYNC_BYTES) {
+            file.getFD().sync();
+            synced = written;
+        }
+    }
+
+    /** Completes the file and syncs it. Returns null if it has no rows. */
+    @Nullable
+    RunInfo finish(long newestMicros) throws IOException {
+        if (rows == 0) return null;
+        if (blockLength > 0) endBlock();
+        addHashes();
+        CheckedOutputStream summary = new CheckedOutputStream(out, new CRC32C());
+        byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, filterBits.byteSize())];
+        for (long at = 0; at < filterBits.byteSize(); at += buffer.length) {
+            int length = (int) Math.min(buffer.length, filterBits.byteSize() - at);
+            MemorySegment.copy(filterBits, ValueLayout.JAVA_BYTE, at, buffer, 0, length);
+            summary.write(buffer, 0, length);
+        }
+        long indexBytes = index.writeTo(summary);
+        out.flush();
+        file.getFD().sync();
+        return new RunInfo(shape.name(), name, rows, index.blocks(), shape.compressed(), written, filterBits.byteSize(),
+                shape.denseFilter(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
+                Bytes.prefix(lastKey, 0, lastKeyLength), newestMicros);
+    }
+
+    @Override
+    public void close() throws IOException {
+        arena.close();
+        if (compressor != null) compressor.close();
+        file.close();
+    }
+}

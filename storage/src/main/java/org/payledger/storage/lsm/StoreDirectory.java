@@ -1,0 +1,187 @@
+package org.payledger.storage.lsm;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store's files. A run's file stays while the run is in use or the manifest lists it; whatever a crash leaves besides
+ * is deleted at the next start. Thread-safe, given one commit at a time.
+ */
+final class StoreDirectory {
+    /** Fills a new run. */
+    interface Filler {
+        @Nullable
+        RunInfo fill(RunWriter writer) throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
+    private static final String MANIFEST = "manifest";
+
+    private final Path home;
+    private final Runnable afterChange;
+    private final Map<String, Run> open = new HashMap<>();
+    private final Set<String> listed = new HashSet<>();
+    private boolean closed;
+
+    /** Calls {@code afterChange} at each point where a crash would leave something new. */
+    StoreDirectory(Path home, Runnable afterChange) {
+        this.home = home;
+        this.afterChange = afterChange;
+    }
+
+    /** Reads the manifest, or writes the first one. */
+    synchronized Manifest recover() throws IOException {
+        Disk.createDirectories(home);
+        List<Path> runFiles = Disk.list(home).stream().filter(file -> file.toString().endsWith(RunInfo.SUFFIX))
+                .toList();
+        if (runFiles.isEmpty() && Files.notExists(home.resolve(MANIFEST))) Manifest.EMPTY.write(home.resolve(MANIFEST));
+        Manifest manifest = Manifest.read(home.resolve(MANIFEST));
+        listed.addAll(manifest.files());
+        for (Path file : runFiles)
+            deleteIfUnwanted(file.getFileName().toString());
+        return manifest;
+    }
+
+    /** Opens a manifest's runs, first linking in those that this directory lacks. The caller releases them. */
+    List<Run> openAll(Manifest manifest, Path source) throws IOException {
+        List<Run> runs = new ArrayList<>();
+        try {
+            for (RunInfo info : manifest.runs()) {
+                runs.add(source.equals(home) ? open(info) : adopt(info, source.resolve(info.file())));
+            }
+            return runs;
+        } catch (IOException | RuntimeException e) {
+            runs.forEach(Run::release);
+            throw e;
+        }
+    }
+
+    private synchronized Run open(RunInfo info) throws IOException {
+        Run run = open.get(info.file());
+        if (run != null) {
+            run.retain();
+        } else {
+            run = new Run(home.resolve(info.file()), info, this::discard);
+            open.put(info.file(), run);
+        }
+        return run;
+    }
+
+    /** A namesake that is another copy is replaced, since damage to it may be the reason for the restore. */
+    private synchronized Run adopt(RunInfo info, Path source) throws IOException {
+        Path own = home.resolve(info.file());
+        if (Files.exists(own) && Files.exists(source) && Files.isSameFile(own, source)) return open(info);
+        verify(info, source);
+        Disk.sync(source);
+        Files.move(Files.createLink(home.resolve(newName("link")), source), own, StandardCopyOption.ATOMIC_MOVE);
+        afterChange.run();
+        Run run = open(info);
+        run.file.closeIdle();
+        return run;
+    }
+
+    private static void verify(RunInfo info, Path file) throws IOException {
+        Run run = new Run(file, info, _ -> {});
+        try {
+            BlockReader reader = new BlockReader(run);
+            for (int block = 0; block < info.blocks(); block++)
+                reader.check(block);
+        } finally {
+            run.close();
+        }
+    }
+
+    /** Writes and opens a run, or returns null if it is given no rows. The caller releases it. */
+    @Nullable
+    Run create(Shape shape, long maxRows, Filler filler) throws IOException {
+        Path file = home.resolve(newName(shape.name().toLowerCase(Locale.ROOT)));
+        Run run = null;
+        try {
+            RunInfo info;
+            try (RunWriter writer = new RunWriter(shape, file, maxRows)) {
+                info = filler.fill(writer);
+            }
+            afterChange.run();
+            if (info == null) return null;
+            run = new Run(file, info, this::discard);
+            synchronized (this) {
+                open.put(info.file(), run);
+            }
+            return run;
+        } finally {
+            if (run == null) Files.deleteIfExists(file);
+        }
+    }
+
+    private static String newName(String kind) {
+        return kind + "-" + UUID.randomUUID() + RunInfo.SUFFIX;
+    }
+
+    /** Makes a checkpoint directory of runs that are in use. */
+    void publish(Manifest manifest, Path target) throws IOException {
+        Disk.createDirectories(target);
+        for (RunInfo run : manifest.runs())
+            Files.createLink(target.resolve(run.file()), home.resolve(run.file()));
+        Disk.sync(target);
+        manifest.write(target.resolve(UUID.randomUUID() + Manifest.SUFFIX));
+    }
+
+    /** Makes a manifest of runs that are in use the one at which the store opens. */
+    void commit(Manifest manifest) throws IOException {
+        Set<String> files = manifest.files();
+        // Until the write is known to be durable, a crash may leave either manifest.
+        synchronized (this) {
+            listed.addAll(files);
+        }
+        Disk.sync(home);
+        manifest.write(home.resolve(MANIFEST));
+        afterChange.run();
+        synchronized (this) {
+            List<String> before = List.copyOf(listed);
+            listed.retainAll(files);
+            for (String file : before)
+                deleteIfUnwanted(file);
+        }
+    }
+
+    private synchronized void discard(Run run) {
+        // A restore may have taken the run up again since its last user left.
+        if (!run.unused() || !open.remove(run.info.file(), run)) return;
+        try {
+            run.close();
+            deleteIfUnwanted(run.info.file());
+        } catch (IOException e) {
+            LOG.warn("Could not remove {} from {}; the next start will: {}", run.info.file(), home, e.toString());
+        }
+    }
+
+    private void deleteIfUnwanted(String file) throws IOException {
+        if (closed || listed.contains(file) || open.containsKey(file)) return;
+        Files.deleteIfExists(home.resolve(file));
+        afterChange.run();
+    }
+
+    /** Stops deleting, since the directory may get a new owner while views of this store are still open. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    @Override
+    public String toString() {
+        return home.toString();
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * A log-structured engine shaped to the ledger's tables. Each table, and the journal, is a {@code Tree}: writes go to
+ * a hash <b>memtable</b>, which is <b>frozen</b> when full and <b>flushed</b> to a <b>run</b>, an immutable sorted
+ * file. Runs are <b>merged</b> as they pile up. The <b>manifest</b> lists the runs of a checkpoint. A table's
+ * {@code Shape} sets its block size, filter and merge policy.
+ *
+ * <p>The shard's thread touches only memory, and reads runs. Flushes, checkpoints and expiry run in one queue for each
+ * store, so a checkpoint holds exactly the memtables frozen before it, and never lacks a row that had not expired by
+ * then. Merges run beside that queue, since they do not change what a tree holds.
+ */
+package org.payledger.storage.lsm;

@@ -1,0 +1,202 @@
+package org.payledger.storage.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.store.Table;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Model;
+import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.SealedFile;
+
+class DamageTest {
+    @TempDir
+    Path root;
+
+    private final LsmStorage storage = new LsmStorage(64 << 20);
+    private final Random random = new Random(3);
+    private final Model model = new Model();
+
+    @BeforeEach
+    void fill() {
+        try (DurableStore store = storage.open(home())) {
+            model.exercise(store, random, 1_200);
+            store.checkpoint(1, root.resolve("checkpoint")).join();
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        storage.close();
+    }
+
+    private Path home() {
+        return root.resolve("store");
+    }
+
+    private void readEverything() {
+        try (DurableStore store = storage.open(home())) {
+            model.assertHeldBy(store);
+        }
+    }
+
+    private void assertDamaged(Path file) {
+        assertThatThrownBy(this::readEverything).isInstanceOf(DamagedStore.class)
+                .hasMessageContaining(file.getFileName().toString());
+    }
+
+    @Test
+    void aFlippedBitAnywhereIsThrown() throws IOException {
+        for (Path file : Disk.list(home())) {
+            byte[] intact = Files.readAllBytes(file);
+            for (int trial = 0; trial < 40; trial++) {
+                // Half of the flips land in the last bytes, where the filter and the index are.
+                int at = intact.length - 1 - random.nextInt(Math.min(intact.length, trial % 2 == 0 ? 200 : 1 << 30));
+                byte[] flipped = intact.clone();
+                flipped[at] ^= (byte) (1 << random.nextInt(8));
+                Files.write(file, flipped);
+                assertDamaged(file);
+            }
+            Files.write(file, intact);
+        }
+        readEverything();
+    }
+
+    @Test
+    void aFileThatIsShortLongZeroedOrMissingIsThrown() throws IOException {
+        for (Path file : Disk.list(home())) {
+            byte[] intact = Files.readAllBytes(file);
+            for (byte[] wrong : List.of(new byte[0], new byte[intact.length], Arrays.copyOf(intact, intact.length - 1),
+                    Arrays.copyOf(intact, intact.length + 1))) {
+                Files.write(file, wrong);
+                assertDamaged(file);
+            }
+            Files.delete(file);
+            assertDamaged(file);
+            Files.write(file, intact);
+        }
+        readEverything();
+    }
+
+    @Test
+    void anUnknownVersionIsRefusedAndNothingIsDeleted() throws IOException {
+        List<Path> before = Disk.list(home());
+        new SealedFile(Manifest.FORMAT.magic(), 2).write(home().resolve("manifest"), new byte[3]);
+        assertThatThrownBy(this::readEverything).isInstanceOf(UnknownFormat.class).hasMessageContaining("version 2");
+        assertThat(Disk.list(home())).isEqualTo(before);
+    }
+
+    @Test
+    void aRestoreReplacesADamagedFileOfTheSameName() throws IOException {
+        Path copy = Files.createDirectory(root.resolve("copy"));
+        for (Path file : Disk.list(root.resolve("checkpoint")))
+            Files.copy(file, copy.resolve(file.getFileName()));
+        flipFirstBlock("accounts");
+        try (DurableStore store = storage.open(home())) {
+            assertThatThrownBy(() -> model.assertHeldBy(store)).isInstanceOf(DamagedStore.class);
+            store.restore(copy);
+            model.assertHeldBy(store);
+        }
+    }
+
+    @Test
+    void damageThatAMergeFindsStopsTheStore() throws IOException {
+        flipFirstBlock("accounts");
+        try (LsmStore store = storage.open(home(), () -> {})) {
+            for (int i = 0; i < 3; i++) {
+                store.put(Table.ACCOUNTS, new byte[]{(byte) i}, new byte[1]);
+                store.export(root.resolve("export" + i)).exceptionally(_ -> null).join();
+            }
+            store.settle();
+            assertThatThrownBy(() -> store.advance(2, 0)).isInstanceOf(DamagedStore.class);
+            assertThatThrownBy(() -> store.checkpoint(2, root.resolve("later")).join())
+                    .hasCauseInstanceOf(DamagedStore.class);
+        }
+    }
+
+    @Test
+    void aFailedFlushStopsTheStoreButAFailedExportDoesNot() throws IOException {
+        try (LsmStore store = storage.open(home(), () -> {})) {
+            assertThatThrownBy(() -> store.export(home().resolve("manifest/below")).join())
+                    .hasCauseInstanceOf(UncheckedIOException.class);
+            store.advance(2, 0);
+            Files.move(home(), root.resolve("away"));
+            store.put(Table.ACCOUNTS, new byte[1], new byte[1]);
+            assertThatThrownBy(() -> store.checkpoint(2, root.resolve("later")).join())
+                    .hasCauseInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> store.advance(3, 0)).isInstanceOf(UncheckedIOException.class);
+        }
+        Files.move(root.resolve("away"), home());
+        readEverything();
+    }
+
+    /** Damage with a valid checksum stands for a bug in a writer. It may go unseen, but never crashes or hangs. */
+    @Test
+    void fuzzedBlocksDecodeOrAreThrownAsDamage() throws IOException {
+        int refused = 0;
+        for (RunInfo info : Manifest.read(home().resolve("manifest")).runs()) {
+            Path file = home().resolve(info.file());
+            byte[] intact = Files.readAllBytes(file);
+            Run run = new Run(file, info, _ -> {});
+            int end = (int) run.index.start(1) - Integer.BYTES;
+            for (int trial = 0; trial < 300; trial++) {
+                byte[] fuzzed = intact.clone();
+                for (int i = 0; i <= trial % 20; i++)
+                    fuzzed[random.nextInt(end)] = (byte) random.nextInt();
+                Bytes.putInt(fuzzed, end, RunInfo.blockChecksum(info.file(), 0, fuzzed, 0, end));
+                Files.write(file, fuzzed);
+                try {
+                    Cursor rows = run.cursor(Bytes.NONE);
+                    for (Row row = rows.next(); row != null; row = rows.next()) {
+                        if (!row.deleted())
+                            assertThat(row.valueOffset + row.valueLength).isBetween(0, row.value.length);
+                    }
+                } catch (DamagedStore _) {
+                    refused++;
+                }
+            }
+            run.close();
+        }
+        assertThat(refused).isGreaterThan(100);
+    }
+
+    @Test
+    void fuzzedManifestsDecodeOrAreRefused() throws IOException {
+        Path file = home().resolve("manifest");
+        byte[] intact = Manifest.FORMAT.read(file);
+        int refused = 0;
+        for (int trial = 0; trial < 200; trial++) {
+            byte[] fuzzed = intact.clone();
+            for (int i = 0; i <= trial % 5; i++)
+                fuzzed[random.nextInt(fuzzed.length)] = (byte) random.nextInt();
+            Manifest.FORMAT.write(file, fuzzed);
+            try {
+                assertThat(Manifest.read(file).files()).allMatch(name -> !name.contains("/"));
+            } catch (DamagedStore | UnknownFormat _) {
+                refused++;
+            }
+        }
+        assertThat(refused).isGreaterThan(20);
+    }
+
+    private void flipFirstBlock(String table) throws IOException {
+        Path file = Disk.list(home()).stream().filter(path -> path.getFileName().toString().startsWith(table))
+                .findFirst().orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[5] ^= 1;
+        Files.write(file, bytes);
+    }
+}

@@ -1,0 +1,95 @@
+package org.payledger.storage.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.StoreView;
+import org.payledger.storage.files.Disk;
+
+class ExpiryTest {
+    private static final long HOUR = TimeUnit.MICROSECONDS.convert(Duration.ofHours(1));
+    private static final long START = 500_000 * HOUR;
+    private static final int HORIZON_HOURS = 31 * 24;
+
+    @TempDir
+    Path root;
+
+    private static byte[] key(int hour) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(hour * 0x9E3779B1).array();
+    }
+
+    private static void advanceTo(DurableStore store, int hour) {
+        store.advance(START + hour * HOUR, START + (hour - HORIZON_HOURS) * HOUR);
+    }
+
+    private static boolean holds(StoreReader store, int hour) {
+        return store.get(Table.CLAIMS, key(hour)) != null;
+    }
+
+    @Test
+    void rowsOutliveTheirRetentionByAtMostABucketAndTheirFilesGo() throws IOException {
+        int lastHour = 45 * 24;
+        try (LsmStorage storage = new LsmStorage(1 << 20); LsmStore store = storage.open(root.resolve("a"), () -> {})) {
+            store.put(Table.ACCOUNTS, key(0), key(0));
+            for (int hour = 0; hour <= lastHour; hour += 6) {
+                advanceTo(store, hour);
+                store.put(Table.CLAIMS, key(hour), key(hour));
+                store.checkpoint(hour, root.resolve("at" + hour)).join();
+            }
+            store.settle();
+            advanceTo(store, lastHour);
+            for (int hour = 0; hour <= lastHour; hour += 6) {
+                if (hour >= lastHour - HORIZON_HOURS) assertThat(holds(store, hour)).as("hour %d", hour).isTrue();
+                if (hour < lastHour - HORIZON_HOURS - 24) assertThat(holds(store, hour)).as("hour %d", hour).isFalse();
+            }
+            assertThat(store.get(Table.ACCOUNTS, key(0))).isEqualTo(key(0));
+            store.checkpoint(lastHour + 1, root.resolve("last")).join();
+        }
+        assertThat(Disk.list(root.resolve("last"))).as("a run for each day, the account and the manifest")
+                .hasSizeBetween(33, 37);
+    }
+
+    @Test
+    void aCheckpointAndAViewKeepWhatHadNotExpiredWhenTheyBegan() {
+        try (LsmStorage storage = new LsmStorage(1 << 20)) {
+            try (LsmStore store = storage.open(root.resolve("a"), () -> {})) {
+                advanceTo(store, 0);
+                store.put(Table.CLAIMS, key(0), key(0));
+                CompletableFuture<Void> done = store.checkpoint(1, root.resolve("checkpoint"));
+                try (StoreView view = store.view()) {
+                    advanceTo(store, 2 * HORIZON_HOURS);
+                    done.join();
+                    store.settle();
+                    advanceTo(store, 2 * HORIZON_HOURS);
+                    assertThat(holds(store, 0)).isFalse();
+                    assertThat(holds(view, 0)).isTrue();
+                }
+            }
+            try (DurableStore store = storage.open(root.resolve("a"))) {
+                assertThat(holds(store, 0)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void nothingExpiresWhenKeysAreKeptForEver() {
+        try (LsmStorage storage = new LsmStorage(1 << 20); LsmStore store = storage.open(root.resolve("a"), () -> {})) {
+            store.put(Table.CLAIMS, key(0), key(0));
+            store.checkpoint(1, root.resolve("checkpoint")).join();
+            store.advance(100 * START, 0);
+            store.settle();
+            store.advance(100 * START, 0);
+            assertThat(holds(store, 0)).isTrue();
+        }
+    }
+}

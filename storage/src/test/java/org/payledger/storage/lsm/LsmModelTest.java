@@ -1,0 +1,84 @@
+package org.payledger.storage.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.payledger.storage.Model;
+import org.payledger.storage.StoreView;
+import org.payledger.storage.files.Disk;
+
+/** Any sequence of writes, views, checkpoints, restarts and restores leaves the store equal to sorted maps. */
+class LsmModelTest {
+    enum Action {
+        WRITE_FEW, WRITE_MANY, VIEW, CHECKPOINT, RESTART, RESTORE
+    }
+
+    private record Saved(long index, Model model) {}
+
+    @Property(tries = 30)
+    void matchesTheModel(@ForAll @Size(min = 8, max = 24) List<Action> actions, @ForAll long seed,
+            @ForAll @IntRange(min = 17, max = 22) int memoryBits) throws IOException {
+        Path root = Files.createTempDirectory("store");
+        Random random = new Random(seed);
+        List<Saved> checkpoints = new ArrayList<>();
+        List<CompletableFuture<Void>> background = new ArrayList<>();
+        List<Runnable> closers = new ArrayList<>();
+        Saved durable = new Saved(0, new Model());
+        Model model = new Model();
+        try (LsmStorage storage = new LsmStorage(1L << memoryBits)) {
+            LsmStore store = storage.open(root.resolve("store"), () -> {});
+            for (Action action : actions) {
+                switch (action) {
+                    case WRITE_FEW -> model.exercise(store, random, 40);
+                    case WRITE_MANY -> model.exercise(store, random, 1_500);
+                    case VIEW -> {
+                        Model seen = model.copy();
+                        StoreView view = store.view();
+                        background.add(CompletableFuture.runAsync(() -> seen.assertHeldBy(view)));
+                        closers.add(view::close);
+                    }
+                    case CHECKPOINT -> {
+                        durable = new Saved(checkpoints.size() + 1L, model.copy());
+                        checkpoints.add(durable);
+                        background.add(store.checkpoint(durable.index(), root.resolve("at" + durable.index())));
+                    }
+                    case RESTART -> {
+                        closeViews(background, closers);
+                        store.close();
+                        store = storage.open(root.resolve("store"), () -> {});
+                        assertThat(store.checkpointIndex()).isEqualTo(durable.index());
+                        model = durable.model().copy();
+                    }
+                    case RESTORE -> {
+                        if (checkpoints.isEmpty()) continue;
+                        durable = checkpoints.get(random.nextInt(checkpoints.size()));
+                        store.restore(root.resolve("at" + durable.index()));
+                        model = durable.model().copy();
+                    }
+                }
+            }
+            model.assertHeldBy(store);
+            closeViews(background, closers);
+            store.settle();
+            store.advance(1, 0);
+            model.assertHeldBy(store);
+            store.close();
+        }
+        Disk.deleteTree(root);
+    }
+
+    private static void closeViews(List<CompletableFuture<Void>> background, List<Runnable> closers) {
+        background.forEach(CompletableFuture::join);
+        closers.forEach(Runnable::run);
+    }
+}
