@@ -31,6 +31,19 @@ final class BloomFilter {
         return Math.ceilDiv(keys * bitsPerKey, LINE_BYTES * Byte.SIZE) * LINE_BYTES;
     }
 
+    void addAll(long[] hashes, int count) {
+        prefetch(hashes, count);
+        for (int i = 0; i < count; i++)
+            add(hashes[i]);
+    }
+
+    void prefetch(long[] hashes, int count) {
+        long sum = 0;
+        for (int i = 0; i < count && lines > 0; i++)
+            sum += bits.get(WORD, line(hashes[i]));
+        Prefetch.keep(sum);
+    }
+
     void add(long hash) {
         long line = line(hash);
         for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {

@@ -88,6 +88,18 @@ final class Entries {
         return true;
     }
 
+    /** Loads the first two cache lines of some entries. */
+    void prefetch(int[] addresses, int from, int to) {
+        byte[][] all = chunks;
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            byte[] chunk = all[addresses[i] >>> OFFSET_BITS];
+            int at = offset(addresses[i]);
+            sum += chunk[at] + chunk[Math.min(at + 64, ChunkPool.CHUNK_BYTES - 1)];
+        }
+        Prefetch.keep(sum);
+    }
+
     int previous(int address) {
         return Bytes.getInt(chunk(address), offset(address));
     }

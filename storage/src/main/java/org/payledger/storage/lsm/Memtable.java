@@ -156,6 +156,9 @@ final class Memtable extends Counted {
             @Override
             public @Nullable Row next() {
                 while (index < sorted.length) {
+                    if (index % Prefetch.ROWS == 0) {
+                        entries.prefetch(sorted, index, Math.min(index + Prefetch.ROWS, sorted.length));
+                    }
                     int address = sorted[index++];
                     if (address >= mark.end()) continue;
                     entries.point(row, address);

@@ -39,8 +39,7 @@ final class RunWriter implements AutoCloseable {
     private final BloomFilter filter;
     private final BlockIndex.Builder index = new BlockIndex.Builder();
     private final @Nullable ZstdCompressCtx compressor;
-    /** Hashes enter the filter in batches, so that their cache misses overlap. */
-    private final long[] hashes = new long[256];
+    private final long[] hashes = new long[Prefetch.ROWS];
     private int waitingHashes;
     private byte[] block = Bytes.NONE;
     private byte[] compressed = Bytes.NONE;
@@ -101,8 +100,7 @@ final class RunWriter implements AutoCloseable {
     }
 
     private void addHashes() {
-        for (int i = 0; i < waitingHashes; i++)
-            filter.add(hashes[i]);
+        filter.addAll(hashes, waitingHashes);
         waitingHashes = 0;
     }
 
