@@ -5,6 +5,11 @@ import java.nio.charset.StandardCharsets;
 import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.bench.BenchCommand;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cluster.ClusterCommand;
+import org.payledger.tools.cluster.InitCommand;
+import org.payledger.tools.cluster.NodeCommand;
+import org.payledger.tools.cluster.StatusCommand;
+import org.payledger.tools.cluster.UpCommand;
 import org.payledger.tools.export.ExportCommand;
 import org.payledger.tools.keys.KeysCommand;
 import org.payledger.tools.lookup.ExceptionsCommand;
@@ -26,6 +31,11 @@ import picocli.CommandLine.ScopeType;
 
 /** The {@code payledger} command. */
 @Command(name = "payledger", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT, subcommands = {
+        UpCommand.class,
+        InitCommand.class,
+        NodeCommand.class,
+        StatusCommand.class,
+        ClusterCommand.class,
         AccountCommand.class,
         PayCommand.class,
         TransferCommand.class,

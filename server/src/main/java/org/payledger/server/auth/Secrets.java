@@ -22,6 +22,10 @@ public final class Secrets {
         return text.startsWith(API_KEY_PREFIX) && text.length() == API_KEY_PREFIX.length() + 2 * API_KEY_BYTES;
     }
 
+    public static String newPeerSecret() {
+        return HexFormat.of().formatHex(random(32));
+    }
+
     public static String newWebhookSecret() {
         return WebhookSigner.PREFIX + Base64.getEncoder().encodeToString(random(32));
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.payledger.server.auth.Secrets;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Where each of a node's files lives. All that the node stores is under {@link #data}. */
@@ -53,6 +54,18 @@ public record NodeDirectory(Path root) {
     /** A replica's working files, which every start rebuilds from its last checkpoint. */
     public Path store(int shard) {
         return data().resolve("stores").resolve("shard-" + shard);
+    }
+
+    /**
+     * Where the node keeps the copy of its counter that shows when {@link #data} has been put back to an older state.
+     * By default that is in memory, where no restore of a disk reaches.
+     */
+    public Path witness(NodeConfig config) {
+        String chosen = config.tuningOrDefault().witnessDirectory();
+        if (chosen != null) return root.resolve(chosen);
+        Path memory = Path.of("/dev/shm");
+        return (Files.isDirectory(memory) ? memory : Path.of(System.getProperty("java.io.tmpdir")))
+                .resolve("payledger-" + Secrets.hash(config.peerSecret() + root).substring(0, 24));
     }
 
     public NodeConfig readConfig() throws IOException {

@@ -79,6 +79,11 @@ public final class ClusterOptions {
                 .or(() -> file().flatMap(file -> fromFile(ClusterFile::ca).map(file::resolveSibling)));
     }
 
+    /** The directory that holds the cluster file, which need not exist. */
+    public Path directory() {
+        return namedFile().map(file -> file.resolveSibling("")).orElse(DEFAULT_DIR);
+    }
+
     /** A new client. Keep it for the whole command. */
     public LedgerClient client() {
         try {

@@ -1,0 +1,137 @@
+package org.payledger.server.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.payledger.consensus.Consensus;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes this node do what the map says: it opens, founds and deletes replicas, and gives each a {@link Steward}. */
+public final class Caretaker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
+    private static final Duration PERIOD = Duration.ofMillis(100);
+
+    private record Tended(Steward steward, Chore chore) {}
+
+    private final Steward.Context node;
+    private final NodeDirectory directory;
+    private final Hosts hosts;
+    private final Map<Integer, Tended> tended = new ConcurrentHashMap<>();
+    private final Chore following;
+    private final Chore saving;
+    private long followedVersion;
+    private long savedVersion;
+
+    /** Opens the replicas of the current map before it returns. */
+    public Caretaker(Steward.Context node, NodeDirectory directory, Hosts hosts) {
+        this.node = node;
+        this.directory = directory;
+        this.hosts = hosts;
+        openReplicas(node.maps().current());
+        following = new Chore("follow the cluster map", PERIOD, this::follow);
+        saving = new Chore("save the cluster map", PERIOD, this::save);
+    }
+
+    /** Whether every replica that this node is meant to keep has caught up. One that is still being copied is not counted. */
+    public boolean isCaughtUp() {
+        ClusterMap map = node.maps().current();
+        return hosts.all().stream().allMatch(host -> {
+            Placement placement = map.placements().get(host.number());
+            return host.replica().status().caughtUp() || !placement.members().contains(node.self())
+                    || !placement.goal().contains(node.self());
+        });
+    }
+
+    /** Stops following the map, and hands over the shards that this node leads. The replicas stay open. */
+    public CompletableFuture<Void> resign() {
+        close();
+        return CompletableFuture.allOf(
+                tended.values().stream().map(shard -> shard.steward().resign()).toArray(CompletableFuture[]::new));
+    }
+
+    @Override
+    public void close() {
+        following.close();
+        saving.close();
+        tended.values().forEach(shard -> shard.chore().close());
+    }
+
+    private void follow() throws IOException {
+        ClusterMap map = node.maps().current();
+        if (map.version() == followedVersion) return;
+        openReplicas(map);
+        if (!leftovers(map).isEmpty()) deleteLeftovers();
+        Member.State state = map.member(node.self()).state();
+        if (state == Member.State.JOINING || state == Member.State.DEAD) {
+            node.register().change(latest -> latest.started(node.self())).join();
+        }
+        for (int shard = 0; shard < map.placements().size(); shard++) {
+            if (isToFound(map, shard)) found(shard);
+        }
+        followedVersion = map.version();
+    }
+
+    private void save() throws IOException {
+        ClusterMap map = node.maps().current();
+        if (map.version() != savedVersion) Maps.save(directory, map);
+        savedVersion = map.version();
+    }
+
+    private void openReplicas(ClusterMap map) {
+        for (int shard : map.shardsOn(node.self())) {
+            if (hosts.get(shard) != null) continue;
+            ShardHost host = hosts.open(shard, map.rules(), map.genesis(),
+                    () -> node.maps().current().holdersOf(shard));
+            var steward = new Steward(node, shard, host.replica());
+            tended.put(shard, new Tended(steward, new Chore("tend shard " + shard, PERIOD, steward::tend)));
+        }
+    }
+
+    private List<Integer> leftovers(ClusterMap map) {
+        var leftovers = new ArrayList<>(IntStream.range(0, map.placements().size())
+                .filter(shard -> hosts.get(shard) != null || Files.exists(directory.store(shard))).boxed().toList());
+        leftovers.removeAll(map.shardsOn(node.self()));
+        return leftovers;
+    }
+
+    /** Only the latest map may condemn a replica. */
+    private void deleteLeftovers() throws IOException {
+        for (int shard : leftovers(node.register().latest().join())) {
+            LOG.info("Deleting this node's replica of shard {}, which has moved", shard);
+            Tended gone = tended.remove(shard);
+            if (gone != null) gone.chore().close();
+            hosts.delete(shard);
+        }
+    }
+
+    private boolean isToFound(ClusterMap map, int shard) {
+        Placement placement = map.placements().get(shard);
+        return placement.members().isEmpty() && placement.goal().getFirst() == node.self();
+    }
+
+    /**
+     * A new shard starts on one node. Nobody opens it until the map names that node, so of two founders only one is
+     * ever used, and an unfinished attempt can be thrown away.
+     */
+    private void found(int shard) throws IOException {
+        if (!isToFound(node.register().latest().join(), shard)) return;
+        List<Integer> alone = List.of(node.self());
+        hosts.delete(shard);
+        Consensus.found(directory.consensus(), shard, node.self(), alone);
+        ClusterMap result = node.register().change(map -> {
+            Placement placement = map.placements().get(shard);
+            return placement.members().isEmpty() ? map.with(shard, new Placement(alone, null, placement.goal())) : map;
+        }).join();
+        if (!result.placements().get(shard).members().equals(alone)) hosts.delete(shard);
+    }
+}

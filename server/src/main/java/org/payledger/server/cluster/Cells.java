@@ -1,0 +1,99 @@
+package org.payledger.server.cluster;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Divides the active nodes into cells, changing the old cells as little as it can. A cell has a core that could hold a
+ * shard, spread over as many zones as the cluster allows. Nodes that make no core of their own enlarge other cells.
+ */
+final class Cells {
+    private final List<Member> nodes;
+    private final int replicas;
+    private final int perZone;
+
+    /** Needs at least as many nodes as replicas. */
+    Cells(List<Member> nodes, int replicas) {
+        this.nodes = nodes;
+        this.replicas = replicas;
+        int limit = 1;
+        while (usable(limit) < replicas)
+            limit++;
+        perZone = limit;
+    }
+
+    /** Whether a node may join a shard's other replicas without crowding its zone. */
+    boolean fits(Member node, Collection<Member> others) {
+        return others.stream().noneMatch(other -> other.id() == node.id())
+                && others.stream().filter(node::sharesZoneWith).count() < perZone;
+    }
+
+    List<List<Member>> divide() {
+        List<Member> spare = new ArrayList<>();
+        var unfinished = new ArrayDeque<>(oldCores(spare));
+        List<List<Member>> cells = new ArrayList<>();
+        while (!unfinished.isEmpty()) {
+            List<Member> core = unfinished.removeFirst();
+            while (!fill(core, spare) && !unfinished.isEmpty())
+                spare.addAll(unfinished.removeLast());
+            if (core.size() == replicas) cells.add(core);
+            else
+                spare.addAll(core);
+        }
+        List<Member> core = new ArrayList<>();
+        for (; fill(core, spare); core = new ArrayList<>())
+            cells.add(core);
+        spare.addAll(core);
+        // What is left of a cell stays together, so that its shards need only one new replica each.
+        for (Member node : spare) {
+            cells.stream()
+                    .min(Comparator
+                            .<List<Member>, Boolean>comparing(
+                                    cell -> cell.stream().noneMatch(other -> wereTogether(node, other)))
+                            .thenComparingInt(List::size))
+                    .orElseThrow().add(node);
+        }
+        return cells;
+    }
+
+    /** Returns what remains of each old cell's core, the fullest first, and puts all other nodes among the spare. */
+    private List<List<Member>> oldCores(List<Member> spare) {
+        Map<Integer, List<Member>> cores = new TreeMap<>();
+        for (Member node : nodes) {
+            List<Member> core = cores.computeIfAbsent(node.cell(), _ -> new ArrayList<>());
+            (node.cell() != Member.NO_CELL && core.size() < replicas && fits(node, core) ? core : spare).add(node);
+        }
+        return cores.values().stream().filter(core -> !core.isEmpty())
+                .sorted(Comparator.comparingInt(core -> -core.size())).toList();
+    }
+
+    /** Takes from the zone with the most spare nodes, which leaves the most for other cores. */
+    private boolean fill(List<Member> core, List<Member> spare) {
+        while (core.size() < replicas) {
+            Map<String, Long> left = spare.stream().collect(groupingBy(Member::zone, counting()));
+            var next = spare.stream().filter(node -> fits(node, core))
+                    .min(Comparator.comparingLong(node -> -left.getOrDefault(node.zone(), 0L)));
+            if (next.isEmpty()) return false;
+            spare.remove(next.get());
+            core.add(next.get());
+        }
+        return true;
+    }
+
+    private long usable(int limit) {
+        return nodes.stream().collect(groupingBy(Member::zone, counting())).entrySet().stream()
+                .mapToLong(zone -> zone.getKey().isEmpty() ? zone.getValue() : Math.min(limit, zone.getValue())).sum();
+    }
+
+    private static boolean wereTogether(Member one, Member other) {
+        return one.cell() != Member.NO_CELL && one.cell() == other.cell();
+    }
+}

@@ -1,0 +1,114 @@
+package org.payledger.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.net.Address;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.http.Fields;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+import org.payledger.server.routing.BackgroundGateway;
+
+/** The endpoints that show and change the cluster. Each change may be sent again, and answers with the new map. */
+public final class ClusterApi {
+    /** Callers within this time share one survey. */
+    private static final long SHARED_NANOS = MILLISECONDS.toNanos(250);
+    private static final long EXCEPTIONS_WAIT_MILLIS = 1_000;
+    private static final int MAX_ZONE_LENGTH = 64;
+
+    private final Steward.Context node;
+    private final Census census;
+    private final BackgroundGateway gateway;
+    private @Nullable CompletableFuture<ClusterStatus> survey;
+    private long surveyNanos;
+
+    public ClusterApi(Steward.Context node, Census census, BackgroundGateway gateway) {
+        this.node = node;
+        this.census = census;
+        this.gateway = gateway;
+    }
+
+    public void addTo(Routes routes) {
+        routes.get("/v1/status", Permission.READ, _ -> status().thenApply(status -> Response.of(200, status)));
+        routes.get("/v1/cluster", Permission.ADMIN, _ -> change(map -> map));
+        routes.post("/v1/cluster/nodes", Permission.ADMIN, this::add);
+        routes.delete("/v1/cluster/nodes/{id}", Permission.ADMIN, this::drain);
+        routes.post("/v1/cluster/shards", Permission.ADMIN, request -> {
+            int count = (int) request.fields("count").integer("count", 1, ClusterMap.MAX_SHARDS);
+            return change(map -> map.withShards(count));
+        });
+    }
+
+    private synchronized CompletableFuture<ClusterStatus> status() {
+        if (survey == null || (survey.isDone() && System.nanoTime() - surveyNanos > SHARED_NANOS)) {
+            surveyNanos = System.nanoTime();
+            ClusterMap map = node.maps().current();
+            long clockMicros = node.gossip().clockMicros();
+            var exceptions = openExceptions(map);
+            survey = census.survey(map.present().stream().map(Member::id).toList())
+                    .thenCompose(reports -> exceptions.handleAsync(
+                            (open, _) -> ClusterStatus.of(map, census.own(), clockMicros, reports, open),
+                            Thread::startVirtualThread));
+        }
+        return survey;
+    }
+
+    private CompletableFuture<Long> openExceptions(ClusterMap map) {
+        return gateway.call(ledger -> IntStream.range(0, map.slots().shards())
+                .mapToObj(shard -> ledger.status(shard).thenApply(ClusterApi::openExceptions))
+                .reduce(CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum)))
+                .orTimeout(EXCEPTIONS_WAIT_MILLIS, MILLISECONDS);
+    }
+
+    private static long openExceptions(ShardStatus shard) {
+        return shard.openAnomalies().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private CompletableFuture<Response> add(Request request) {
+        Fields body = request.fields("url", "peer", "zone", "replaces");
+        String url = body.string("url");
+        parse(body, "url", text -> {
+            if (!text.matches("https?://.*"))
+                throw new IllegalArgumentException("it must start with http:// or https://");
+            return Address.parse(text.substring(text.indexOf("//") + 2));
+        });
+        Address peer = parse(body, "peer", Address::parse);
+        String zone = body.has("zone") ? body.string("zone") : "";
+        if (zone.length() > MAX_ZONE_LENGTH)
+            throw body.invalid("zone", "may have at most " + MAX_ZONE_LENGTH + " characters");
+        Integer replaces = body.has("replaces") ? (int) body.integer("replaces", 0, Integer.MAX_VALUE) : null;
+        return change(map -> map.adding(url, peer, zone, replaces));
+    }
+
+    private CompletableFuture<Response> drain(Request request) {
+        if (!request.parameter().matches("[0-9]{1,9}")) throw Problem.invalid("a node's id is a number");
+        return change(map -> map.draining(Integer.parseInt(request.parameter())));
+    }
+
+    private CompletableFuture<Response> change(UnaryOperator<ClusterMap> change) {
+        return node.register().change(map -> {
+            try {
+                return change.apply(map);
+            } catch (IllegalArgumentException e) {
+                throw new Problem(422, "cluster_change_refused", String.valueOf(e.getMessage()));
+            }
+        }).thenApply(map -> new Response(200, Response.JSON, ConfigFiles.MAPPER.writeValueAsBytes(map)));
+    }
+
+    private static Address parse(Fields body, String name, Function<String, Address> parser) {
+        try {
+            return parser.apply(body.string(name));
+        } catch (IllegalArgumentException e) {
+            throw body.invalid(name, "is wrong: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package org.payledger.server.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.net.Address;
+import org.payledger.server.cluster.Member.State;
+
+/**
+ * What every node knows of the cluster. Of two maps, the higher version is the later. Methods that change the map
+ * throw {@link IllegalArgumentException}, with a message for the operator, if the change makes no sense.
+ *
+ * @param cluster random, and new after a restore, which keeps the ledger's own id
+ * @param replicas how many copies each shard should have
+ * @param genesis the slots with which the ledger was made
+ * @param slots which shard owns each slot now
+ * @param moving the slots that are changing hands
+ * @param members by node number
+ * @param placements by shard number
+ */
+public record ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
+        SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements) {
+    public static final int FORMAT = 1;
+    public static final int MAX_SHARDS = 4096;
+    static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
+    private static final Placement UNFOUNDED = new Placement(List.of(), null, List.of());
+
+    public ClusterMap {
+        require(format == FORMAT, "the cluster map has format " + format + ", and this release knows only " + FORMAT);
+        members = List.copyOf(members);
+        placements = List.copyOf(placements);
+    }
+
+    /** The map of a cluster with no nodes yet. Add them, then {@linkplain #founded found} it. */
+    public static ClusterMap empty(int replicas, LedgerRules rules, SlotMap genesis, SlotMap slots) {
+        require(replicas == 1 || replicas == 3 || replicas == 5, "a shard has 1, 3 or 5 replicas");
+        return new ClusterMap(FORMAT, UUID.randomUUID().toString(), 1, replicas, rules, genesis, slots, null, List.of(),
+                Collections.nCopies(slots.shards(), UNFOUNDED));
+    }
+
+    /** The first map of a cluster: every node is active, and every shard is at its goal. */
+    public ClusterMap founded() {
+        require(members.size() >= replicas, replicas + " replicas need at least " + replicas + " nodes");
+        var planned = Planner
+                .plan(with(members.stream().map(member -> member.with(State.ACTIVE)).toList(), placements));
+        return planned.with(planned.members,
+                planned.placements.stream().map(shard -> new Placement(shard.goal(), null, shard.goal())).toList());
+    }
+
+    public Member member(int node) {
+        require(node >= 0 && node < members.size(), "there is no node " + node);
+        return members.get(node);
+    }
+
+    /** The nodes that have not been removed. */
+    public List<Member> present() {
+        return members.stream().filter(member -> member.state() != State.REMOVED).toList();
+    }
+
+    /** The nodes that run a replica of a shard; none if this map is too old to know the shard. */
+    public List<Integer> holdersOf(int shard) {
+        return shard < placements.size() ? placements.get(shard).holders() : List.of();
+    }
+
+    public List<Integer> shardsOn(int node) {
+        return IntStream.range(0, placements.size()).filter(shard -> holdersOf(shard).contains(node)).boxed().toList();
+    }
+
+    /** Whether no node is joining or leaving, and every replica and slot is where it should be. */
+    public boolean isSettled() {
+        return members.stream().noneMatch(member -> member.state() == State.JOINING || member.state() == State.DRAINING)
+                && placements.stream().allMatch(Placement::isSettled) && areSlotsEven();
+    }
+
+    public boolean areSlotsEven() {
+        return moving == null && SlotMove.next(slots, placements.size(), 1).isEmpty();
+    }
+
+    List<Integer> neighboursOf(int node) {
+        return placements.stream().filter(shard -> shard.involved().anyMatch(other -> other == node))
+                .flatMap(Placement::involved).filter(other -> other != node).distinct().toList();
+    }
+
+    /** Adds a node, which takes the next number and is given shards once it starts. Until then a repeat does nothing. */
+    public ClusterMap adding(String url, Address peer, String zone, @Nullable Integer replaces) {
+        for (Member other : present()) {
+            if (other.equals(new Member(other.id(), url, peer, zone, State.JOINING, Member.NO_CELL, replaces)))
+                return this;
+            require(!other.peer().equals(peer) && !other.url().equals(url),
+                    "node " + other.id() + " already has the address "
+                            + (other.url().equals(url) ? url : peer));
+        }
+        require(replaces == null || member(replaces).state() != State.REMOVED,
+                "node " + replaces + " has been removed");
+        var next = new ArrayList<>(members);
+        next.add(new Member(members.size(), url, peer, zone, State.JOINING, Member.NO_CELL, replaces));
+        return with(next, placements);
+    }
+
+    /** Gives shards to a node that has started, unless it is leaving. */
+    ClusterMap started(int node) {
+        Member member = member(node);
+        if (member.state() == State.DEAD) return Planner.plan(with(member.with(State.ACTIVE)));
+        if (member.state() != State.JOINING) return this;
+        if (member.replaces() == null || member(member.replaces()).state() == State.REMOVED) {
+            return Planner.plan(with(member.with(State.ACTIVE)));
+        }
+        Member old = member(member.replaces());
+        return Planner.plan(with(member.with(State.ACTIVE).inCell(old.cell())).with(old.with(State.DRAINING)));
+    }
+
+    ClusterMap dead(int node) {
+        return member(node).state() == State.ACTIVE ? Planner.plan(with(member(node).with(State.DEAD))) : this;
+    }
+
+    ClusterMap draining(int node) {
+        Member member = member(node);
+        if (member.state() == State.DRAINING || member.state() == State.REMOVED) return this;
+        var next = with(member.with(State.DRAINING));
+        require(next.active().size() >= replicas, "draining node " + node + " would leave fewer than " + replicas
+                + " active nodes: add one first");
+        return Planner.plan(next);
+    }
+
+    /** Raises the number of shards. The new ones are founded and given slots in the background. */
+    ClusterMap withShards(int count) {
+        require(count >= placements.size(),
+                "there are already " + placements.size() + " shards, and none can be removed");
+        require(count <= MAX_SHARDS, "there can be at most " + MAX_SHARDS + " shards");
+        require(active().size() >= replicas, "new shards need " + replicas + " active nodes");
+        var next = new ArrayList<>(placements);
+        next.addAll(Collections.nCopies(count - placements.size(), UNFOUNDED));
+        return Planner.plan(with(members, next));
+    }
+
+    List<Member> active() {
+        return members.stream().filter(member -> member.state() == State.ACTIVE).toList();
+    }
+
+    ClusterMap with(int shard, Placement placement) {
+        var next = new ArrayList<>(placements);
+        next.set(shard, placement);
+        return with(members, next);
+    }
+
+    ClusterMap with(SlotMap nextSlots, @Nullable SlotMove nextMove) {
+        return new ClusterMap(format, cluster, version, replicas, rules, genesis, nextSlots, nextMove, members,
+                placements);
+    }
+
+    ClusterMap with(List<Member> nextMembers, List<Placement> nextPlacements) {
+        return new ClusterMap(format, cluster, version, replicas, rules, genesis, slots, moving, nextMembers,
+                nextPlacements);
+    }
+
+    /** This map as the next version, in which drained nodes have been removed. */
+    ClusterMap published() {
+        List<Member> next = members.stream()
+                .map(member -> member.state() == State.DRAINING
+                        && placements.stream().flatMap(Placement::involved).noneMatch(node -> node == member.id())
+                                ? member.with(State.REMOVED)
+                                : member)
+                .toList();
+        return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements);
+    }
+
+    private ClusterMap with(Member member) {
+        var next = new ArrayList<>(members);
+        next.set(member.id(), member);
+        return with(next, placements);
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) throw new IllegalArgumentException(message);
+    }
+}

@@ -1,0 +1,92 @@
+package org.payledger.server.cluster;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus.Phase;
+
+/**
+ * The body of {@code GET /v1/status}: the map, joined with what the nodes report.
+ *
+ * @param node the node that answered
+ * @param settled whether no node is joining or leaving, and no replica or slot is being moved
+ * @param openExceptions null while some shard cannot be read
+ * @param problems sentences for an operator; none if all is well
+ */
+public record ClusterStatus(String version, int node, long mapVersion, boolean settled, List<Node> nodes,
+        List<Shard> shards,
+        @Nullable Long openExceptions, Traffic traffic, List<String> problems) {
+    private static final long WILD_CLOCK_MICROS = 5_000_000;
+
+    /**
+     * @param state up, catching_up or down
+     * @param membership its state in the map
+     */
+    public record Node(int id, String url, String zone, String state, String membership, @Nullable String version,
+            long paymentsPerSecond, long diskBytes) {}
+
+    /** @param caughtUp those of the replicas that lead or follow */
+    public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, List<Integer> caughtUp,
+            List<Integer> goal, int slots) {}
+
+    /** The rate is the whole cluster's. Each latency is that of the node where it is highest. */
+    public record Traffic(long paymentsPerSecond, double p50Ms, double p99Ms) {}
+
+    static ClusterStatus of(ClusterMap map, NodeReport own, long clockMicros, List<NodeReport> reports,
+            @Nullable Long openExceptions) {
+        Map<Integer, NodeReport> byNode = reports.stream().collect(toMap(NodeReport::node, report -> report));
+        List<String> problems = new ArrayList<>();
+        List<Node> nodes = map.present().stream()
+                .map(member -> node(member, byNode.get(member.id()), clockMicros, problems)).toList();
+        int[] slots = SlotMove.counts(map.slots(), map.placements().size());
+        List<Shard> shards = IntStream.range(0, slots.length)
+                .mapToObj(shard -> shard(shard, map.placements().get(shard), slots[shard], byNode, problems)).toList();
+        var traffic = new Traffic(reports.stream().mapToLong(NodeReport::paymentsPerSecond).sum(),
+                reports.stream().mapToLong(NodeReport::p50Micros).max().orElse(0) / 1000.0,
+                reports.stream().mapToLong(NodeReport::p99Micros).max().orElse(0) / 1000.0);
+        return new ClusterStatus(own.version(), own.node(), map.version(), map.isSettled(), nodes, shards,
+                openExceptions, traffic, problems);
+    }
+
+    private static Node node(Member member, @Nullable NodeReport report, long clockMicros, List<String> problems) {
+        String membership = member.state().name().toLowerCase(Locale.ROOT);
+        if (report == null) {
+            problems.add("Node " + member.id()
+                    + (member.state() == Member.State.JOINING ? " has not started yet." : " does not answer."));
+            return new Node(member.id(), member.url(), member.zone(), "down", membership, null, 0, 0);
+        }
+        long ahead = report.clockMicros() - clockMicros;
+        if (Math.abs(ahead) > WILD_CLOCK_MICROS) {
+            problems.add("Node " + member.id() + "'s clock is " + Math.abs(ahead) / 1_000_000 + " s "
+                    + (ahead > 0 ? "ahead." : "behind."));
+        }
+        for (NodeReport.Replica replica : report.replicas()) {
+            if (replica.problem() != null)
+                problems.add("Node " + member.id() + ", shard " + replica.shard() + ": " + replica.problem());
+        }
+        return new Node(member.id(), member.url(), member.zone(), report.ready() ? "up" : "catching_up", membership,
+                report.version(),
+                report.paymentsPerSecond(), report.replicas().stream().mapToLong(NodeReport.Replica::diskBytes).sum());
+    }
+
+    private static Shard shard(int id, Placement placement, int slots, Map<Integer, NodeReport> reports,
+            List<String> problems) {
+        Integer leader = null;
+        List<Integer> caughtUp = new ArrayList<>();
+        for (int holder : placement.holders()) {
+            NodeReport report = reports.get(holder);
+            for (NodeReport.Replica replica : report == null ? List.<NodeReport.Replica>of() : report.replicas()) {
+                if (replica.shard() != id) continue;
+                if (replica.phase() == Phase.LEADING) leader = holder;
+                if (replica.phase() == Phase.LEADING || replica.phase() == Phase.FOLLOWING) caughtUp.add(holder);
+            }
+        }
+        if (leader == null && !placement.members().isEmpty()) problems.add("Shard " + id + " has no leader.");
+        return new Shard(id, leader, placement.holders(), caughtUp, placement.goal(), slots);
+    }
+}

@@ -1,0 +1,156 @@
+package org.payledger.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+import org.payledger.server.cluster.Question.Pong;
+import org.payledger.server.cluster.Question.Reports;
+
+/**
+ * Keeps in touch with a few nodes, however large the cluster is. Neighbours are pinged twice a second, for their
+ * clocks and health. The nodes 1, 2, 4, ... places further along the map are pinged in turn, and all at once when the
+ * map changes, so a change reaches everyone in a logarithmic number of hops. Its queries are thread-safe.
+ */
+public final class Gossip {
+    private static final long TICK_MILLIS = 100;
+    private static final int TICKS_PER_PING = 5;
+    private static final long TIMEOUT_MILLIS = 2_000;
+    private static final long IN_TOUCH_NANOS = MILLISECONDS.toNanos(10_000);
+
+    private static final class Contact {
+        private volatile long heardNanos = System.nanoTime();
+        private volatile boolean answering;
+        private volatile boolean asked;
+        private volatile List<Integer> fitToLead = List.of();
+    }
+
+    private final Network network;
+    private final Maps maps;
+    private final MedianClock clock;
+    private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
+    private volatile List<Integer> neighbours = List.of();
+    private volatile List<Integer> witnesses = List.of();
+    private volatile long heardNanos = System.nanoTime() - IN_TOUCH_NANOS;
+    private List<Integer> distant = List.of();
+    private long mapVersion;
+    private long ticks;
+
+    public Gossip(Network network, Maps maps, MedianClock clock) {
+        this.network = network;
+        this.maps = maps;
+        this.clock = clock;
+    }
+
+    /** Starts to ping and to answer. The executor must have one thread. */
+    public void start(ScheduledExecutorService executor, Supplier<List<Integer>> fitToLead, Census census) {
+        network.serve(Service.CLUSTER, (_, request, responder) -> {
+            switch (Codec.of(Question.class).decode(request)) {
+                case Question.Ping() -> responder
+                        .reply(Codec.of(Pong.class)
+                                .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get())));
+                case Question.Trade(ClusterMap map) -> {
+                    maps.offer(map);
+                    responder.reply(ClusterMap.CODEC.encode(maps.current()));
+                }
+                case Question.Survey(List<Integer> nodes) -> census.survey(nodes)
+                        .thenAccept(reports -> responder.reply(Codec.of(Reports.class).encode(new Reports(reports))));
+            }
+        });
+        maps.onChange(() -> executor.execute(this::followMap));
+        executor.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, MILLISECONDS);
+    }
+
+    /** The median time of this node and those that it is in touch with, or its own while too few have answered. */
+    public long clockMicros() {
+        OptionalLong median = clock.microsAmong(witnesses);
+        return median.isPresent() ? median.getAsLong() : clock.ownMicros();
+    }
+
+    /** Whether some node has answered lately, if there is any other. */
+    public boolean isInTouch() {
+        return System.nanoTime() - heardNanos < IN_TOUCH_NANOS || maps.current().present().size() == 1;
+    }
+
+    /** Whether a neighbour answered its last ping. */
+    boolean isAnswering(int node) {
+        return contact(node).answering;
+    }
+
+    boolean isFitToLead(int node, int shard) {
+        return contact(node).answering && contact(node).fitToLead.contains(shard);
+    }
+
+    /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */
+    boolean takeSilence(int node, Duration silence) {
+        Contact contact = contact(node);
+        long now = System.nanoTime();
+        if (contact.answering || now - contact.heardNanos < silence.toNanos()) return false;
+        contact.heardNanos = now;
+        return true;
+    }
+
+    private void tick() {
+        followMap();
+        boolean due = ++ticks % TICKS_PER_PING == 0;
+        for (int node : neighbours) {
+            if (due || !isAnswering(node)) ping(node);
+        }
+        if (due && !distant.isEmpty()) ping(distant.get((int) (ticks / TICKS_PER_PING % distant.size())));
+    }
+
+    private void followMap() {
+        ClusterMap map = maps.current();
+        if (map.version() == mapVersion) return;
+        mapVersion = map.version();
+        int self = network.self();
+        List<Integer> ring = map.members().stream()
+                .filter(node -> node.state() != Member.State.REMOVED || node.id() == self)
+                .map(Member::id).toList();
+        distant = new ArrayList<>();
+        for (int step = 1; step < ring.size(); step *= 2)
+            distant.add(ring.get((ring.indexOf(self) + step) % ring.size()));
+        List<Integer> old = neighbours;
+        neighbours = map.neighboursOf(self);
+        // Silence counts only from when a node became a neighbour.
+        contacts.keySet().removeIf(node -> !old.contains(node) || !neighbours.contains(node));
+        witnesses = Stream.concat(Stream.of(self), (neighbours.isEmpty() ? distant : neighbours).stream()).toList();
+        Stream.concat(neighbours.stream(), distant.stream()).forEach(this::ping);
+    }
+
+    private void ping(int node) {
+        Contact contact = contact(node);
+        if (contact.asked) return;
+        contact.asked = true;
+        new Question.Ping().ask(network, node, TIMEOUT_MILLIS, Pong.class).whenComplete((pong, failure) -> {
+            if (failure == null) heard(node, contact, pong);
+            contact.answering = failure == null;
+            contact.asked = false;
+        });
+    }
+
+    private void heard(int node, Contact contact, Pong pong) {
+        clock.heard(node, pong.clockMicros());
+        contact.fitToLead = pong.fitToLead();
+        contact.heardNanos = System.nanoTime();
+        heardNanos = contact.heardNanos;
+        if (pong.mapVersion() != maps.current().version()) {
+            new Question.Trade(maps.current()).ask(network, node, TIMEOUT_MILLIS, ClusterMap.class)
+                    .thenAccept(maps::offer);
+        }
+    }
+
+    private Contact contact(int node) {
+        return contacts.computeIfAbsent(node, _ -> new Contact());
+    }
+}

@@ -1,0 +1,40 @@
+package org.payledger.server.cluster;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.net.Address;
+
+/**
+ * One node. Its number is its index in the map, and is never used again.
+ *
+ * @param url where clients reach it
+ * @param peer where other nodes reach it
+ * @param zone nodes that may fail together share a zone; empty if that is not known
+ * @param replaces the node that is to be drained once this one has started
+ */
+public record Member(int id, String url, Address peer, String zone, State state, int cell, @Nullable Integer replaces) {
+    public static final int NO_CELL = -1;
+
+    /** Only active nodes are given shards. */
+    public enum State {
+        /** It has been added, and becomes active when it starts. */
+        JOINING,
+        ACTIVE,
+        /** It was silent for too long, and becomes active if it returns. */
+        DEAD,
+        /** It is removed once its replicas have been moved. */
+        DRAINING,
+        REMOVED
+    }
+
+    public Member with(State next) {
+        return new Member(id, url, peer, zone, next, cell, replaces);
+    }
+
+    Member inCell(int next) {
+        return new Member(id, url, peer, zone, state, next, replaces);
+    }
+
+    boolean sharesZoneWith(Member other) {
+        return !zone.isEmpty() && zone.equals(other.zone);
+    }
+}

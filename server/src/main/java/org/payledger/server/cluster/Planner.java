@@ -1,0 +1,142 @@
+package org.payledger.server.cluster;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Gives every shard a goal. It starts from the old goals and moves something only where that evens out the load, in
+ * three steps: shards among cells, replicas among a cell's nodes, and leaders among a shard's replicas.
+ */
+final class Planner {
+    private record Cell(List<Member> nodes, List<Integer> shards) {
+        double loadWith(int extra) {
+            return (shards.size() + extra) / (double) nodes.size();
+        }
+
+        long overlap(List<Integer> ids) {
+            return nodes.stream().filter(node -> ids.contains(node.id())).count();
+        }
+    }
+
+    private final ClusterMap map;
+    private final Cells zones;
+    private final List<Cell> cells;
+    private final List<List<Member>> goals = new ArrayList<>();
+    private final int[] replicasOn;
+    private final int[] leadersOn;
+
+    private Planner(ClusterMap map) {
+        this.map = map;
+        zones = new Cells(map.active(), map.replicas());
+        cells = zones.divide().stream().map(nodes -> new Cell(nodes, new ArrayList<>())).toList();
+        map.placements().forEach(_ -> goals.add(new ArrayList<>()));
+        replicasOn = new int[map.members().size()];
+        leadersOn = new int[map.members().size()];
+    }
+
+    /** With too few active nodes there is nowhere better to go, and the goals stay as they are. */
+    static ClusterMap plan(ClusterMap map) {
+        return map.active().size() < map.replicas() ? map : new Planner(map).result();
+    }
+
+    private ClusterMap result() {
+        spreadShards();
+        List<Member> members = new ArrayList<>(map.members());
+        List<Placement> placements = new ArrayList<>(map.placements());
+        for (Cell cell : cells) {
+            spreadReplicas(cell);
+            spreadLeaders(cell);
+            int name = cell.nodes().stream().mapToInt(Member::id).min().orElseThrow();
+            cell.nodes().forEach(node -> members.set(node.id(), node.inCell(name)));
+            for (int shard : cell.shards()) {
+                placements.set(shard, new Placement(old(shard).members(), old(shard).joining(),
+                        goals.get(shard).stream().map(Member::id).toList()));
+            }
+        }
+        return map.with(members, placements);
+    }
+
+    private void spreadShards() {
+        IntStream.range(0, goals.size()).forEach(shard -> Collections
+                .max(cells,
+                        comparingLong((Cell cell) -> cell.overlap(old(shard).goal()))
+                                .thenComparingDouble(cell -> -cell.loadWith(1)))
+                .shards().add(shard));
+        while (true) {
+            Cell from = Collections.max(cells, comparingDouble(cell -> cell.loadWith(0)));
+            Cell to = Collections.min(cells, comparingDouble(cell -> cell.loadWith(1)));
+            if (to.loadWith(1) >= from.loadWith(0)) return;
+            int cheapest = Collections.min(from.shards().reversed(),
+                    comparingLong(shard -> from.overlap(old(shard).members()) - to.overlap(old(shard).members())));
+            from.shards().remove(Integer.valueOf(cheapest));
+            to.shards().add(cheapest);
+        }
+    }
+
+    private void spreadReplicas(Cell cell) {
+        for (int shard : cell.shards()) {
+            for (int node : old(shard).goal()) {
+                Member member = map.member(node);
+                if (cell.nodes().contains(member) && zones.fits(member, goals.get(shard)))
+                    place(goals.get(shard), member);
+            }
+        }
+        for (int shard : cell.shards()) {
+            List<Member> goal = goals.get(shard);
+            while (goal.size() < map.replicas())
+                place(goal, leastLoaded(cell, goal));
+        }
+        for (boolean moved = true; moved;) {
+            moved = false;
+            for (int shard : cell.shards()) {
+                List<Member> goal = goals.get(shard);
+                for (int i = 0; i < goal.size(); i++) {
+                    Member from = goal.get(i);
+                    Member to = leastLoaded(cell, goal.stream().filter(node -> node.id() != from.id()).toList());
+                    if (replicasOn[from.id()] - replicasOn[to.id()] < 2) continue;
+                    replicasOn[from.id()]--;
+                    replicasOn[to.id()]++;
+                    goal.set(i, to);
+                    moved = true;
+                }
+            }
+        }
+    }
+
+    private void spreadLeaders(Cell cell) {
+        cell.shards().forEach(shard -> leadersOn[goals.get(shard).getFirst().id()]++);
+        for (boolean moved = true; moved;) {
+            moved = false;
+            for (int shard : cell.shards().reversed()) {
+                List<Member> goal = goals.get(shard);
+                Member to = Collections.min(goal.reversed(), comparingInt(node -> leadersOn[node.id()]));
+                if (leadersOn[goal.getFirst().id()] - leadersOn[to.id()] < 2) continue;
+                leadersOn[goal.getFirst().id()]--;
+                leadersOn[to.id()]++;
+                Collections.swap(goal, 0, goal.indexOf(to));
+                moved = true;
+            }
+        }
+    }
+
+    private Member leastLoaded(Cell cell, List<Member> others) {
+        return cell.nodes().stream().filter(node -> zones.fits(node, others))
+                .min(comparingInt(node -> replicasOn[node.id()]))
+                .orElseThrow();
+    }
+
+    private void place(List<Member> goal, Member node) {
+        goal.add(node);
+        replicasOn[node.id()]++;
+    }
+
+    private Placement old(int shard) {
+        return map.placements().get(shard);
+    }
+}

@@ -1,0 +1,35 @@
+package org.payledger.server.cluster;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.net.Lane;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+
+/** What nodes ask each other about the cluster. */
+sealed interface Question {
+    /** Answered by a {@link Pong}. */
+    @Tag(1)
+    record Ping() implements Question {}
+
+    /** Offers a map, and is answered by the later of that and the other node's. */
+    @Tag(2)
+    record Trade(ClusterMap map) implements Question {}
+
+    /** Answered by the {@link Reports} of those of the nodes that can be reached. */
+    @Tag(3)
+    record Survey(List<Integer> nodes) implements Question {}
+
+    /** @param fitToLead the shards that the node is caught up on; none if it is stopping */
+    record Pong(long clockMicros, long mapVersion, List<Integer> fitToLead) {}
+
+    record Reports(List<NodeReport> reports) {}
+
+    default <T> CompletableFuture<T> ask(Network network, int node, long timeoutMillis, Class<T> answer) {
+        Lane lane = this instanceof Ping ? Lane.CONTROL : Lane.DATA;
+        return network.call(node, Service.CLUSTER, lane, Codec.of(Question.class).encode(this), timeoutMillis)
+                .thenApply(Codec.of(answer)::decode);
+    }
+}

@@ -1,0 +1,34 @@
+package org.payledger.server.cluster;
+
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.payledger.ledger.model.SlotMap;
+
+/** The passing of the slots from {@code from} up to but not including {@code to}, all of one shard, to another. */
+public record SlotMove(int from, int to, int target) {
+    /** How many slots each of so many shards owns. */
+    static int[] counts(SlotMap slots, int shards) {
+        int[] counts = new int[shards];
+        for (SlotMap.Range range : slots.ranges())
+            counts[range.shard()] += slots.endOfRange(range.from()) - range.from();
+        return counts;
+    }
+
+    /**
+     * The next move of at most {@code limit} slots towards an even spread. Successive moves continue one range, so the
+     * map stays short.
+     */
+    static Optional<SlotMove> next(SlotMap slots, int shards, int limit) {
+        int[] surplus = counts(slots, shards);
+        for (int shard = 0; shard < shards; shard++) {
+            surplus[shard] -= (shard + 1) * SlotMap.SLOTS / shards - shard * SlotMap.SLOTS / shards;
+        }
+        return IntStream.range(0, shards).filter(shard -> surplus[shard] < 0).boxed().findFirst().map(target -> {
+            SlotMap.Range range = slots.ranges().reversed().stream().filter(owned -> surplus[owned.shard()] > 0)
+                    .findFirst().orElseThrow();
+            int end = slots.endOfRange(range.from());
+            int count = Math.min(limit, Math.min(surplus[range.shard()], -surplus[target]));
+            return new SlotMove(Math.max(range.from(), end - count), end, target);
+        });
+    }
+}

@@ -1,0 +1,75 @@
+package org.payledger.server.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/**
+ * One thing that a shard's leader does to bring the shard to its goal. A voter is added before one is removed, and
+ * both go through the shard's own log, so a leader that is cut off can change nothing and no step lowers the number of
+ * copies below the goal's.
+ */
+sealed interface Step {
+    /** Copies the shard to a node and makes it a voter. */
+    record Add(int node) implements Step {}
+
+    record Remove(int node) implements Step {}
+
+    record HandOver(int node) implements Step {}
+
+    /** Writes the shard's new placement in the map. */
+    record Publish(Placement placement) implements Step {}
+
+    /**
+     * The next step, if there is one to take now.
+     *
+     * @param voters the members according to the shard's log
+     */
+    static Optional<Step> next(ClusterMap map, int shard, int self, List<Integer> voters, IntPredicate answering,
+            IntPredicate fitToLead) {
+        Placement now = map.placements().get(shard);
+        List<Integer> goal = now.goal();
+        Integer joining = now.joining();
+        if (joining != null) {
+            if (voters.contains(joining)) return publish(now.holders(), goal);
+            if (!goal.contains(joining)) return publish(now.members(), goal);
+            return answering.test(joining) ? Optional.of(new Add(joining)) : Optional.empty();
+        }
+        List<Integer> kept = now.members().stream().filter(node -> voters.contains(node) || goal.contains(node))
+                .toList();
+        if (!kept.equals(now.members())) return publish(kept, goal);
+
+        Optional<Integer> surplus = voters.stream().filter(node -> node != self && !goal.contains(node))
+                .min(Comparator.comparing(answering::test));
+        if (voters.size() > goal.size() && surplus.isPresent()) {
+            int leaving = surplus.get();
+            // A node that answers is not let go while one that stays is behind or down.
+            boolean safe = !answering.test(leaving)
+                    || voters.stream().filter(goal::contains).allMatch(node -> node == self || fitToLead.test(node));
+            if (safe) return Optional.of(new Remove(leaving));
+        }
+        for (int node : goal) {
+            if (voters.contains(node) || !answering.test(node)) continue;
+            if (now.members().contains(node)) return Optional.of(new Add(node));
+            if (mayCopy(map, node)) return Optional.of(new Publish(new Placement(now.members(), node, goal)));
+        }
+        Stream<Integer> heirs = goal.contains(self)
+                ? goal.stream().limit(1)
+                : voters.containsAll(goal) ? goal.stream() : Stream.empty();
+        return heirs.filter(node -> node != self && voters.contains(node) && fitToLead.test(node)).findFirst()
+                .map(HandOver::new);
+    }
+
+    /** Limits the rate of copying: one shard at a time to each node, and a quarter of the nodes at once. */
+    private static boolean mayCopy(ClusterMap map, int to) {
+        List<Integer> receivers = map.placements().stream().flatMap(shard -> Stream.ofNullable(shard.joining()))
+                .toList();
+        return !receivers.contains(to) && receivers.size() < Math.max(2, map.active().size() / 4);
+    }
+
+    private static Optional<Step> publish(List<Integer> members, List<Integer> goal) {
+        return Optional.of(new Publish(new Placement(members, null, goal)));
+    }
+}

@@ -1,0 +1,99 @@
+package org.payledger.server.cluster;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks after one shard while this node leads it: takes the {@link Step}s to its goal, and reports the nodes of it that
+ * stay silent. One thread at a time calls it.
+ */
+public final class Steward {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    /** A new leader waits before handing over, since what it knows of its heir may date from before that node left. */
+    private static final long TENURE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** What the stewards of a node share. */
+    public record Context(int self, Maps maps, MapRegister register, Gossip gossip, Duration rebuildAfter) {}
+
+    private final Context node;
+    private final int shard;
+    private final Replica<?> replica;
+    private long followedNanos = System.nanoTime();
+
+    public Steward(Context node, int shard, Replica<?> replica) {
+        this.node = node;
+        this.shard = shard;
+        this.replica = replica;
+    }
+
+    /** Takes at most one step, and waits for it. */
+    public void tend() {
+        if (replica.status().phase() != ReplicaStatus.Phase.LEADING) {
+            followedNanos = System.nanoTime();
+            return;
+        }
+        reportSilentNodes();
+        Optional<Step> likely = next(node.maps().current());
+        if (likely.isEmpty()) return;
+        if (likely.get() instanceof Step.HandOver(int heir)) {
+            if (System.nanoTime() - followedNanos < TENURE_NANOS) return;
+            followedNanos = System.nanoTime();
+            replica.transferLeadership(heir).join();
+            return;
+        }
+        // Membership changes only by the latest map, and only on a leader whose view of the voters is current.
+        ClusterMap latest = node.register().latest().join();
+        var leads = new CompletableFuture<Boolean>();
+        replica.read(() -> leads.complete(true), () -> leads.complete(false));
+        if (leads.join()) next(latest).ifPresent(step -> take(step, latest.placements().get(shard)));
+    }
+
+    /** Hands leadership to any voter that can take it, as a node does before it stops. */
+    public CompletableFuture<Void> resign() {
+        ReplicaStatus status = replica.status();
+        if (status.phase() != ReplicaStatus.Phase.LEADING) return CompletableFuture.completedFuture(null);
+        var heirs = status.members().stream()
+                .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
+        return heirs.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : replica.transferLeadership(heirs.get(shard / status.members().size() % heirs.size()));
+    }
+
+    private Optional<Step> next(ClusterMap map) {
+        return Step.next(map, shard, node.self(), replica.status().members(), node.gossip()::isAnswering,
+                other -> node.gossip().isFitToLead(other, shard));
+    }
+
+    private void take(Step step, Placement from) {
+        LOG.info("Shard {}: {}", shard, step);
+        switch (step) {
+            case Step.Add(int other) -> replica.addMember(other).join();
+            case Step.Remove(int other) -> replica.removeMember(other).join();
+            case Step.HandOver _ -> {
+            }
+            case Step.Publish(Placement to) -> node.register()
+                    .change(map -> map.placements().get(shard).equals(from) && next(map).equals(Optional.of(step))
+                            ? map.with(shard, to)
+                            : map)
+                    .join();
+        }
+    }
+
+    private void reportSilentNodes() {
+        ClusterMap map = node.maps().current();
+        for (int other : map.placements().get(shard).involved().toList()) {
+            if (other != node.self() && map.member(other).state() == Member.State.ACTIVE
+                    && node.gossip().takeSilence(other, node.rebuildAfter())) {
+                LOG.warn("Node {} has been silent for {} s, so its replicas will be rebuilt elsewhere if there is room",
+                        other,
+                        node.rebuildAfter().toSeconds());
+                node.register().change(latest -> latest.dead(other)).join();
+            }
+        }
+    }
+}

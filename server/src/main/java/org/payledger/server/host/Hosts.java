@@ -1,0 +1,90 @@
+package org.payledger.server.host;
+
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Consensus;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+
+/** The replicas that are open on this node. Any thread may look; one at a time opens and deletes them. */
+public final class Hosts implements AutoCloseable {
+    private static final String METRICS = "payledger.replica.";
+
+    private final NodeDirectory directory;
+    private final Consensus consensus;
+    private final Storage storage;
+    private final ShardHost.Clock clock;
+    private final MeterRegistry registry;
+    private final Map<Integer, ShardHost> open = new ConcurrentHashMap<>();
+
+    /** Takes over the consensus and storage, and closes them in the end. */
+    public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
+            MeterRegistry registry) {
+        this.directory = directory;
+        this.consensus = consensus;
+        this.storage = storage;
+        this.clock = clock;
+        this.registry = registry;
+    }
+
+    public @Nullable ShardHost get(int shard) {
+        return open.get(shard);
+    }
+
+    public Collection<ShardHost> all() {
+        return open.values();
+    }
+
+    /** Starts a replica from whatever is on disk. */
+    public ShardHost open(int shard, LedgerRules rules, SlotMap genesis, Supplier<List<Integer>> holders) {
+        var state = new ShardState(storage, directory.store(shard), store -> new Shard(shard, rules, genesis, store));
+        var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
+                .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
+        var host = new ShardHost(shard, state, clock, entries, machine -> consensus.open(shard, holders, machine));
+        gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
+        gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);
+        gauge(host, "applied.index", "The last log entry applied", it -> it.replica().status().appliedIndex());
+        gauge(host, "waiting.bytes", "Frames that wait for the log or a quorum round", ShardHost::waitingBytes);
+        gauge(host, "disk.bytes", "The store's files", it -> it.usage().diskBytes());
+        gauge(host, "index.bytes", "Memory for the store's filters and indexes", it -> it.usage().indexBytes());
+        open.put(shard, host);
+        return host;
+    }
+
+    /** Closes a replica if it is open, and deletes its files. */
+    public void delete(int shard) throws IOException {
+        ShardHost host = open.remove(shard);
+        if (host != null) host.close();
+        registry.getMeters().stream()
+                .filter(meter -> meter.getId().getName().startsWith(METRICS)
+                        && ("" + shard).equals(meter.getId().getTag("shard")))
+                .forEach(registry::remove);
+        consensus.delete(shard);
+        Disk.deleteTree(directory.store(shard));
+    }
+
+    @Override
+    public void close() {
+        open.values().forEach(ShardHost::close);
+        consensus.close();
+        storage.close();
+    }
+
+    private void gauge(ShardHost host, String name, String description, ToDoubleFunction<ShardHost> value) {
+        Gauge.builder(METRICS + name, host, value).description(description).tag("shard", "" + host.number())
+                .register(registry);
+    }
+}

@@ -1,0 +1,213 @@
+package org.payledger.server.host;
+
+import io.micrometer.core.instrument.DistributionSummary;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.StateMachine;
+import org.payledger.ledger.gateway.ShardPort.Access;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.server.host.Caller.Refusal;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.StoreUsage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one shard. Any thread may call it, and nothing but {@link #close} blocks. */
+public final class ShardHost {
+    /** The largest frame. It fits in a log entry with whatever was gathered before it. */
+    public static final int MAX_FRAME_BYTES = Replica.MAX_ENTRY_BYTES - 8 * Proposals.ENTRY_BYTES;
+    private static final int MAX_WAITING_READ_BYTES = 8 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
+
+    /** The time for new entries, given the shard's voters. Empty if too few of their clocks are known. */
+    @FunctionalInterface
+    public interface Clock {
+        OptionalLong microsAmong(List<Integer> voters);
+    }
+
+    private final int number;
+    private final ShardState state;
+    private final Clock clock;
+    private final DistributionSummary entryBytes;
+    private final Proposals proposals = new Proposals(this::propose, System::nanoTime);
+    private final AtomicInteger waitingReadBytes = new AtomicInteger();
+    private final Set<Consumer<Boolean>> awaitingLeadership = ConcurrentHashMap.newKeySet();
+    private final Replica<List<Caller>> replica;
+
+    ShardHost(int number, ShardState state, Clock clock, DistributionSummary entryBytes,
+            Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
+        this.number = number;
+        this.state = state;
+        this.clock = clock;
+        this.entryBytes = entryBytes;
+        replica = opener.apply(new Machine());
+    }
+
+    public int number() {
+        return number;
+    }
+
+    public Replica<?> replica() {
+        return replica;
+    }
+
+    public boolean leads() {
+        return replica.status().phase() == Phase.LEADING;
+    }
+
+    /** Handles a frame as {@link Access} says. */
+    public void submit(Access access, byte[] frame, Caller caller) {
+        ShardState.Open open = state.ifOpen();
+        if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
+        else if (access == Access.READ) read(frame, caller);
+        else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
+        else
+            proposals.offer(frame, access == Access.START, caller);
+    }
+
+    /** Completes with true as soon as this replica leads, or with false after the wait. */
+    public CompletableFuture<Boolean> whenLeading(long waitMillis) {
+        var leading = new CompletableFuture<Boolean>();
+        Consumer<Boolean> tell = leading::complete;
+        awaitingLeadership.add(tell);
+        leading.whenComplete((_, _) -> awaitingLeadership.remove(tell));
+        announce(replica.status());
+        return leading.completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Runs a short task between log entries on this replica's own state, which may be behind the leader's. It fails
+     * with {@link Unavailable} unless the replica is caught up.
+     */
+    public <T> CompletableFuture<T> locally(BiFunction<Shard, DurableStore, T> task) {
+        var result = new CompletableFuture<T>();
+        replica.readLocal(() -> {
+            try {
+                result.complete(task.apply(state.get().shard(), state.get().store()));
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+                if (e instanceof DamagedStore) throw e;
+            }
+        }, () -> result
+                .completeExceptionally(new Unavailable("this replica of shard " + number + " is behind", false)));
+        return result;
+    }
+
+    public StoreUsage usage() {
+        return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0));
+    }
+
+    int waitingBytes() {
+        return proposals.waitingBytes() + waitingReadBytes.get();
+    }
+
+    void close() {
+        replica.close();
+        state.close();
+    }
+
+    private void read(byte[] frame, Caller caller) {
+        if (waitingReadBytes.get() > MAX_WAITING_READ_BYTES) {
+            caller.refuse(Refusal.OVERLOADED);
+            return;
+        }
+        waitingReadBytes.addAndGet(frame.length);
+        replica.read(() -> {
+            waitingReadBytes.addAndGet(-frame.length);
+            byte[] reply = null;
+            try {
+                reply = state.get().shard().read(frame);
+            } finally {
+                if (reply == null) caller.refuse(Refusal.NOT_LEADER);
+                else
+                    caller.reply(reply);
+            }
+        }, () -> {
+            waitingReadBytes.addAndGet(-frame.length);
+            caller.refuse(Refusal.NOT_LEADER);
+        });
+    }
+
+    private boolean propose(List<byte[]> frames, List<Caller> callers) {
+        OptionalLong now = clock.microsAmong(replica.status().members());
+        if (now.isEmpty()) return false;
+        byte[] entry = new Batch(now.getAsLong(), frames).encode();
+        entryBytes.record(entry.length);
+        return replica.append(entry, callers);
+    }
+
+    private void announce(ReplicaStatus status) {
+        if (status.phase() == Phase.LEADING && clock.microsAmong(status.members()).isPresent()) {
+            awaitingLeadership.forEach(tell -> tell.accept(true));
+        }
+    }
+
+    private final class Machine implements StateMachine<List<Caller>> {
+        private long appliedIndex;
+
+        @Override
+        public void restore(@Nullable Path checkpoint) throws IOException {
+            state.restore(checkpoint);
+            appliedIndex = state.get().store().checkpointIndex();
+        }
+
+        @Override
+        public void apply(long index, ByteBuffer entry, @Nullable List<Caller> callers) {
+            // The next entry travels to the followers while this one is applied.
+            if (callers != null) proposals.settled();
+            int answered = 0;
+            try {
+                Shard shard = state.get().shard();
+                Batch batch = Batch.decode(entry);
+                shard.begin(batch.clockMicros());
+                for (byte[] frame : batch.frames()) {
+                    byte[] reply = shard.apply(frame, callers != null);
+                    if (callers != null) callers.get(answered++).reply(reply);
+                }
+                shard.end();
+                appliedIndex = index;
+            } finally {
+                while (callers != null && answered < callers.size())
+                    callers.get(answered++).refuse(Refusal.NOT_LEADER);
+            }
+        }
+
+        @Override
+        public CompletableFuture<?> checkpoint(Path directory) {
+            return state.get().store().checkpoint(appliedIndex, directory);
+        }
+
+        @Override
+        public void abandon(List<Caller> callers) {
+            callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
+            proposals.settled();
+        }
+
+        @Override
+        public void changed(ReplicaStatus status) {
+            if (status.phase() == Phase.HALTED) state.distrust();
+            LOG.atInfo().addKeyValue("shard", number).addKeyValue("leader", status.leader())
+                    .log("Shard {} is {}{}", number, status.phase(),
+                            status.problem() == null ? "" : ": " + status.problem());
+            announce(status);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package org.payledger.server.host;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+
+/** A replica's ledger and the store under it, which are replaced together. Only the replica's own calls change them. */
+final class ShardState {
+    record Open(Shard shard, DurableStore store) {}
+
+    private final Storage storage;
+    private final Path directory;
+    private final Function<DurableStore, Shard> shards;
+    private volatile @Nullable Open open;
+    private volatile boolean suspect;
+
+    ShardState(Storage storage, Path directory, Function<DurableStore, Shard> shards) {
+        this.storage = storage;
+        this.directory = directory;
+        this.shards = shards;
+    }
+
+    /** Null until the first restore, and while another runs. */
+    @Nullable
+    Open ifOpen() {
+        return open;
+    }
+
+    Open get() {
+        Open current = open;
+        if (current == null) throw new IllegalStateException("the store in " + directory + " is not open");
+        return current;
+    }
+
+    /** Makes the next restore start from an empty directory, so that it checks every file and keeps no damaged one. */
+    void distrust() {
+        suspect = true;
+    }
+
+    synchronized void restore(@Nullable Path checkpoint) throws IOException {
+        if (checkpoint == null || suspect) {
+            close();
+            Disk.deleteTree(directory);
+            suspect = false;
+        }
+        Open old = open;
+        open = null;
+        DurableStore store = old == null ? openStore() : old.store();
+        try {
+            if (checkpoint != null) store.restore(checkpoint);
+            open = new Open(shards.apply(store), store);
+        } finally {
+            if (open == null) store.close();
+        }
+    }
+
+    synchronized void close() {
+        Open old = open;
+        open = null;
+        if (old != null) old.store().close();
+    }
+
+    private DurableStore openStore() throws IOException {
+        try {
+            return storage.open(directory);
+        } catch (DamagedStore _) {
+            // These are only working copies. If the checkpoint is damaged too, restoring it says so.
+            Disk.deleteTree(directory);
+            return storage.open(directory);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package org.payledger.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutorGroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Consensus;
+import org.payledger.consensus.ConsensusOptions;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.net.Address;
+import org.payledger.net.NettyNetwork;
+import org.payledger.server.api.ApiServer;
+import org.payledger.server.cluster.Caretaker;
+import org.payledger.server.cluster.Census;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClusterApi;
+import org.payledger.server.cluster.Gossip;
+import org.payledger.server.cluster.MapRegister;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.MedianClock;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.cluster.SlotSpreader;
+import org.payledger.server.cluster.Steward;
+import org.payledger.server.config.NodeConfig;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.config.Tuning;
+import org.payledger.server.console.Console;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.http.HttpServer;
+import org.payledger.server.http.Limits;
+import org.payledger.server.http.Routes;
+import org.payledger.server.routing.BackgroundGateway;
+import org.payledger.server.routing.Leaders;
+import org.payledger.server.routing.NetworkCourier;
+import org.payledger.server.routing.Port;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. There is one to a process, which should exit if the node fails to start. */
+public final class Node implements AutoCloseable {
+    public static final String VERSION = requireNonNullElse(Node.class.getPackage().getImplementationVersion(),
+            "development");
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long HAND_OVER_MILLIS = 1_500;
+    private static final long LAST_CHECKPOINT_MILLIS = 10_000;
+
+    /** What has been started, the latest first, which is the order in which it stops. */
+    private final Deque<AutoCloseable> started = new ArrayDeque<>();
+    private final NodeConfig config;
+    private final Maps maps;
+    private final MedianClock clock;
+    private final Hosts hosts;
+    private final Leaders leaders;
+    private final Gossip gossip;
+    private final Caretaker caretaker;
+    private final ApiServer api;
+    private volatile boolean stopping;
+
+    /** Starts the node, and returns once it listens. It is ready when its replicas have caught up. */
+    public Node(NodeDirectory directory) throws IOException {
+        config = directory.readConfig();
+        Tuning tuning = config.tuningOrDefault();
+        started.push(PidFile.claim(directory));
+        Disk.createDirectories(directory.data());
+        maps = Maps.load(directory);
+        var certificates = Certificates.load(directory, config);
+        var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+        var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
+                this::addressOf,
+                tuning.peerLoops()));
+        network.listen(config.peerListen().resolve());
+        clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
+        var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
+                tuning.electionTimeout(), tuning.checkpointLogBytes()), network);
+        hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()), clock::microsAmong,
+                registry));
+        leaders = new Leaders(new NetworkCourier(network, hosts::get), shard -> maps.current().holdersOf(shard));
+
+        var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
+        var background = new BackgroundGateway(gatewayOn(thread), thread);
+        gossip = new Gossip(network, maps, clock);
+        var cluster = new Steward.Context(config.node(), maps, new MapRegister(background, maps), gossip,
+                tuning.rebuildAfter());
+        caretaker = keep(new Caretaker(cluster, directory, hosts));
+        keep(new Chore("move slots", Duration.ofMillis(200),
+                new SlotSpreader(cluster, background, this::leadsFirstShard)::run));
+        var upkeep = keep(new Upkeep(hosts, background));
+        started.push(() -> await(upkeep.checkpoint(), LAST_CHECKPOINT_MILLIS));
+
+        var census = new Census(network, this::report);
+        var routes = new Routes();
+        new ClusterApi(cluster, census, background).addTo(routes);
+        Console.addTo(routes);
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1),
+                loops("http", tuning.httpLoops()),
+                NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
+        api = keep(ApiServer.start(new ApiServer.Options(listener, this::gatewayOn, this::isReady, registry,
+                () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS), config.apiKeyHash(),
+                config.webhookSecrets(),
+                directory.apiKeys()), routes));
+        gossip.start(thread, this::fitToLead, census);
+        started.push(() -> await(caretaker.resign(), HAND_OVER_MILLIS));
+        LOG.info("Node {} of payledger {} listens on {}", config.node(), VERSION, config.httpListen());
+    }
+
+    /** Hands leadership over, answers the requests that have arrived, and stops. */
+    @Override
+    public void close() {
+        stopping = true;
+        while (!started.isEmpty()) {
+            try {
+                started.pop().close();
+            } catch (Exception e) {
+                LOG.warn("Could not stop cleanly", e);
+            }
+        }
+        LOG.info("Node {} has stopped", config.node());
+    }
+
+    /** True on one node at a time, apart from short overlaps, so it picks the node for work that the cluster needs once. */
+    private boolean leadsFirstShard() {
+        ShardHost first = hosts.get(0);
+        return first != null && first.leads();
+    }
+
+    private boolean isReady() {
+        return !stopping && gossip.isInTouch() && caretaker.isCaughtUp()
+                && maps.current().member(config.node()).state() != Member.State.REMOVED;
+    }
+
+    private List<Integer> fitToLead() {
+        return hosts.all().stream().filter(host -> !stopping && host.replica().status().caughtUp())
+                .map(ShardHost::number).toList();
+    }
+
+    private NodeReport report() {
+        List<NodeReport.Replica> replicas = hosts.all().stream().map(host -> {
+            ReplicaStatus status = host.replica().status();
+            return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
+                    host.usage().diskBytes(), status.problem());
+        }).toList();
+        var traffic = api.traffic();
+        return new NodeReport(config.node(), VERSION, isReady(), clock.ownMicros(),
+                Math.round(traffic.paymentsPerSecond()),
+                Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas);
+    }
+
+    private Gateway gatewayOn(ScheduledExecutorService thread) {
+        return new Gateway(new Port(thread, leaders), maps.current().rules(), () -> maps.current().slots());
+    }
+
+    private @Nullable Address addressOf(int node) {
+        Address override = requireNonNullElse(config.peerOverrides(), Map.<Integer, Address>of()).get(node);
+        List<Member> members = maps.current().members();
+        return override != null || node >= members.size() ? override : members.get(node).peer();
+    }
+
+    private EventLoopGroup loops(String name, int threads) {
+        return keepThreads(
+                new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), NioIoHandler.newFactory()));
+    }
+
+    private <T extends EventExecutorGroup> T keepThreads(T group) {
+        started.push(() -> group.shutdownGracefully(0, 500, MILLISECONDS).awaitUninterruptibly());
+        return group;
+    }
+
+    private <T extends AutoCloseable> T keep(T part) {
+        started.push(part);
+        return part;
+    }
+
+    /** Waits for work that only makes a stop gentler, so its failure does not matter. */
+    private static void await(CompletableFuture<?> work, long millis) {
+        work.orTimeout(millis, MILLISECONDS).handle((_, failure) -> failure == null).join();
+    }
+
+    private static long wallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+}

@@ -1,0 +1,38 @@
+package org.payledger.server.node;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.Optional;
+import org.payledger.server.config.NodeDirectory;
+
+/** A node's process id, in a file that stays locked while it runs, so that no second process uses its directory. */
+public final class PidFile {
+    private PidFile() {}
+
+    /** Locks the directory until the result is closed or the process ends. */
+    static FileChannel claim(NodeDirectory directory) throws IOException {
+        FileChannel file = FileChannel.open(directory.pid(), CREATE, WRITE);
+        if (file.tryLock() == null) {
+            file.close();
+            throw new IOException("a node is already running in " + directory.root());
+        }
+        byte[] pid = (ProcessHandle.current().pid() + "\n").getBytes(US_ASCII);
+        file.write(ByteBuffer.wrap(pid));
+        file.truncate(pid.length);
+        return file;
+    }
+
+    /** The process that runs the directory's node, which must not be this one. */
+    public static Optional<ProcessHandle> holder(NodeDirectory directory) throws IOException {
+        try (FileChannel file = FileChannel.open(directory.pid(), CREATE, WRITE)) {
+            if (file.tryLock() != null) return Optional.empty();
+        }
+        return ProcessHandle.of(Long.parseLong(Files.readString(directory.pid()).strip()));
+    }
+}

@@ -1,0 +1,53 @@
+package org.payledger.server.node;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.routing.BackgroundGateway;
+
+/** The timed work of this node's replicas: the ledger's own on leaders, and checkpoints when the log grows slowly. */
+final class Upkeep implements AutoCloseable {
+    private static final Duration JANITOR_PERIOD = Duration.ofSeconds(1);
+    /** Expired keys leave the disk only at a checkpoint. */
+    private static final Duration CHECKPOINT_PERIOD = Duration.ofMinutes(10);
+
+    private final Hosts hosts;
+    private final BackgroundGateway background;
+    private final Map<Integer, Janitor> janitors = new HashMap<>();
+    private final Chore sweeping;
+    private final Chore checkpointing;
+
+    Upkeep(Hosts hosts, BackgroundGateway background) {
+        this.hosts = hosts;
+        this.background = background;
+        sweeping = new Chore("run the janitors", JANITOR_PERIOD, () -> background.thread().execute(this::sweep));
+        checkpointing = new Chore("take a checkpoint", CHECKPOINT_PERIOD,
+                () -> checkpoint().exceptionally(_ -> null).join());
+    }
+
+    /** Checkpoints every replica that is caught up. */
+    CompletableFuture<Void> checkpoint() {
+        return CompletableFuture
+                .allOf(hosts.all().stream().map(ShardHost::replica).filter(replica -> replica.status().caughtUp())
+                        .map(replica -> replica.checkpoint()).toArray(CompletableFuture[]::new));
+    }
+
+    @Override
+    public void close() {
+        sweeping.close();
+        checkpointing.close();
+    }
+
+    private void sweep() {
+        for (ShardHost host : hosts.all()) {
+            if (host.leads() && host.number() < background.gateway().shards()) {
+                janitors.computeIfAbsent(host.number(), shard -> new Janitor(background.gateway(), shard)).run();
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package org.payledger.server.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.net.Address;
+
+/** Cluster maps for tests. */
+final class Clusters {
+    private Clusters() {}
+
+    /** Nodes take the zones in turn; with no zones, none is named. */
+    static ClusterMap founded(int nodes, int zones, int shards, int replicas) {
+        var map = ClusterMap.empty(replicas, LedgerRules.defaults(1), SlotMap.even(shards), SlotMap.even(shards));
+        for (int node = 0; node < nodes; node++)
+            map = adding(map, zones == 0 ? "" : "zone-" + node % zones, null);
+        return map.founded();
+    }
+
+    /** Adds a node and starts it. */
+    static ClusterMap joined(ClusterMap map, String zone, @Nullable Integer replaces) {
+        return adding(map, zone, replaces).started(map.members().size());
+    }
+
+    /** The map once every shard has reached its goal. */
+    static ClusterMap settled(ClusterMap map) {
+        List<Placement> placements = map.placements().stream()
+                .map(shard -> new Placement(shard.goal(), null, shard.goal())).toList();
+        return map.with(map.members(), placements).published();
+    }
+
+    /** How many replicas must be copied to reach the goals. */
+    static long copies(ClusterMap map) {
+        return map.placements().stream()
+                .mapToLong(shard -> shard.goal().stream().filter(node -> !shard.members().contains(node)).count())
+                .sum();
+    }
+
+    private static ClusterMap adding(ClusterMap map, String zone, @Nullable Integer replaces) {
+        String host = "host-" + map.members().size();
+        return map.adding("https://" + host + ":7400", new Address(host, 7401), zone, replaces);
+    }
+}

@@ -1,0 +1,63 @@
+package org.payledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MedianClockTest {
+    private static final long YEAR = TimeUnit.DAYS.toMicros(365);
+    private static final long NOW = 57 * YEAR;
+    private static final List<Integer> THREE = List.of(0, 1, 2);
+
+    private long wallMicros = NOW;
+    private long nanos;
+    private final MedianClock clock = new MedianClock(0, () -> wallMicros, () -> nanos);
+
+    @Test
+    void givesNoTimeUntilAMajorityIsKnown() {
+        assertThat(clock.microsAmong(THREE)).isEmpty();
+        clock.heard(2, NOW - 500);
+        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+        assertThat(clock.microsAmong(List.of(0, 1, 2, 3, 4))).isEmpty();
+        assertThat(clock.microsAmong(List.of(0))).hasValue(NOW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void ignoresItsOwnJumpOfAYearAtOnce(int direction) {
+        clock.heard(1, NOW);
+        clock.heard(2, NOW);
+        nanos += 400_000_000;
+        wallMicros += direction * YEAR;
+        assertThat(clock.microsAmong(THREE)).hasValue(NOW + 400_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void ignoresAPeersJumpOfAYear(int direction) {
+        clock.heard(1, NOW + direction * YEAR);
+        clock.heard(2, NOW);
+        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+    }
+
+    @Test
+    void neverRunsAheadWhenOnlyTwoClocksAreKnown() {
+        clock.heard(1, NOW + YEAR);
+        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+        clock.heard(1, NOW);
+        wallMicros += YEAR;
+        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+    }
+
+    @Test
+    void forgetsTheWildClockOfANodeThatIsGone() {
+        clock.heard(1, NOW + YEAR);
+        nanos += TimeUnit.MINUTES.toNanos(1);
+        clock.heard(2, NOW + YEAR);
+        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+    }
+}

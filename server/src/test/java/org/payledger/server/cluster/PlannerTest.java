@@ -1,0 +1,122 @@
+package org.payledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.payledger.server.cluster.Clusters.copies;
+import static org.payledger.server.cluster.Clusters.founded;
+import static org.payledger.server.cluster.Clusters.joined;
+import static org.payledger.server.cluster.Clusters.settled;
+
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.model.SlotMap;
+
+class PlannerTest {
+    @ParameterizedTest
+    @CsvSource({"1,0,2,1", "3,0,6,3", "4,0,4,3", "5,5,10,5", "12,3,12,3", "96,3,96,3", "999,3,333,3", "15,5,15,5"})
+    void spreadsANewClusterEvenlyOverSmallCells(int nodes, int zones, int shards, int replicas) {
+        ClusterMap map = founded(nodes, zones, shards, replicas);
+        assertSound(map, zones);
+        assertThat(spread(map, Placement::goal)).isLessThanOrEqualTo(1);
+        assertThat(spread(map, shard -> shard.goal().subList(0, 1))).isLessThanOrEqualTo(1);
+        assertThat(map.members()).allMatch(node -> map.neighboursOf(node.id()).size() <= replicas);
+    }
+
+    @Test
+    void keepsZonesApartEvenIfThatLeavesFewerCells() {
+        ClusterMap map = founded(6, 3, 9, 3);
+        for (int extra = 0; extra < 6; extra++)
+            map = joined(map, "zone-0", null);
+        assertSound(map, 3);
+    }
+
+    @Test
+    void twoZonesEachHoldSomeOfEveryShard() {
+        ClusterMap map = founded(12, 2, 12, 3);
+        assertThat(map.placements()).allMatch(shard -> zonesOf(map, shard) == 2);
+    }
+
+    @Test
+    void copiesOnlyWhatAReplacedNodeHeld() {
+        ClusterMap map = joined(founded(12, 3, 12, 3), "zone-1", 4);
+        assertThat(copies(map)).isEqualTo(3);
+        assertThat(settled(map).shardsOn(12)).isEqualTo(map.shardsOn(4));
+        assertThat(settled(map).member(4).state()).isEqualTo(Member.State.REMOVED);
+    }
+
+    @Test
+    void aDeathInALargeClusterMovesLittle() {
+        ClusterMap map = founded(300, 3, 100, 3);
+        assertThat(copies(map.dead(151))).isBetween(1L, 3L);
+    }
+
+    @Test
+    void keepsADeadNodeWhenThereIsNowhereElseAndRefusesToDrainBelowTheReplicas() {
+        ClusterMap map = founded(3, 0, 3, 3);
+        assertThat(map.dead(1).placements()).isEqualTo(map.placements());
+        assertThatThrownBy(() -> map.draining(1)).hasMessageContaining("fewer than 3");
+    }
+
+    @Test
+    void staysSoundThroughRandomChanges() {
+        for (int seed = 0; seed < 100; seed++) {
+            var random = new Random(seed);
+            int zones = random.nextBoolean() ? 0 : 3 + random.nextInt(2);
+            ClusterMap map = founded(3 + random.nextInt(10), zones, 1 + random.nextInt(12), 3);
+            for (int change = 0; change < 20; change++) {
+                int node = random.nextInt(map.members().size());
+                map = switch (random.nextInt(5)) {
+                    case 0 -> joined(map, zones == 0 ? "" : "zone-" + random.nextInt(zones), null);
+                    case 1 -> map.active().size() > 3 ? map.dead(node) : map;
+                    case 2 -> map.active().size() > 3 ? map.draining(node) : map;
+                    case 3 -> map.withShards(map.placements().size() + random.nextInt(4));
+                    default -> map.started(node);
+                };
+                assertSound(map, zones);
+                if (random.nextBoolean()) map = settled(map);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,2,16384", "3,12,64", "6,7,1", "12,333,100"})
+    void evensTheSlotsAndMovesNoneTwice(int from, int to, int limit) {
+        SlotMap slots = SlotMap.even(from);
+        for (var move = SlotMove.next(slots, to, limit); move.isPresent(); move = SlotMove.next(slots, to, limit)) {
+            assertThat(slots.shardOf(move.get().from())).isLessThan(from);
+            assertThat(move.get().to()).isLessThanOrEqualTo(slots.endOfRange(move.get().from()))
+                    .isLessThanOrEqualTo(move.get().from() + limit);
+            slots = slots.assign(move.get().from(), move.get().to(), move.get().target());
+        }
+        assertThat(SlotMove.counts(slots, to)).isEqualTo(SlotMove.counts(SlotMap.even(to), to));
+        assertThat(slots.ranges()).hasSizeLessThanOrEqualTo(from + to);
+    }
+
+    private static void assertSound(ClusterMap map, int zones) {
+        long zonesLeft = map.active().stream().map(Member::zone).distinct().count();
+        for (Placement shard : map.placements()) {
+            assertThat(shard.goal()).hasSize(map.replicas()).doesNotHaveDuplicates()
+                    .allMatch(node -> map.member(node).state() == Member.State.ACTIVE);
+            assertThat(shard.goal().stream().map(node -> map.member(node).cell()).distinct()).hasSize(1);
+            if (zones > 0 && zonesLeft >= map.replicas()) assertThat(zonesOf(map, shard)).isEqualTo(map.replicas());
+        }
+        assertThat(Planner.plan(map).placements()).as("planning again moves nothing").isEqualTo(map.placements());
+    }
+
+    private static long zonesOf(ClusterMap map, Placement shard) {
+        return shard.goal().stream().map(node -> map.member(node).zone()).distinct().count();
+    }
+
+    private static int spread(ClusterMap map, Function<Placement, List<Integer>> nodes) {
+        IntSummaryStatistics load = map.active().stream()
+                .mapToInt(node -> (int) map.placements().stream()
+                        .filter(shard -> nodes.apply(shard).contains(node.id())).count())
+                .summaryStatistics();
+        return load.getMax() - load.getMin();
+    }
+}

@@ -1,0 +1,77 @@
+package org.payledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class StepTest {
+    private static final ClusterMap SIX = Clusters.founded(6, 0, 4, 3);
+
+    @Test
+    void reachesAnyGoalWithNeverFewerThanThreeVotersWhoeverLeads() {
+        for (int seed = 0; seed < 300; seed++) {
+            var random = new Random(seed);
+            List<Integer> voters = three(random);
+            ClusterMap map = SIX.with(0, new Placement(voters, null, three(random)));
+            int leader = voters.getFirst();
+            for (int turn = 0; turn < 60; turn++) {
+                Placement now = map.placements().getFirst();
+                if (turn < 30 && random.nextInt(4) == 0) leader = voters.get(random.nextInt(voters.size()));
+                if (turn < 30 && random.nextInt(8) == 0)
+                    map = map.with(0, new Placement(now.members(), now.joining(), three(random)));
+                Optional<Step> step = Step.next(map, 0, leader, voters, _ -> true, _ -> true);
+                if (step.isEmpty()) continue;
+                switch (step.get()) {
+                    case Step.Add(int node) -> voters.add(node);
+                    case Step.Remove(int node) -> voters.remove(Integer.valueOf(node));
+                    case Step.HandOver(int node) -> leader = node;
+                    case Step.Publish(Placement next) -> map = map.with(0, next);
+                }
+                assertThat(voters).as("seed %d", seed).hasSizeGreaterThanOrEqualTo(3).contains(leader)
+                        .isSubsetOf(map.holdersOf(0));
+            }
+            Placement end = map.placements().getFirst();
+            assertThat(end.isSettled()).as("seed %d: %s", seed, end).isTrue();
+            assertThat(voters).containsExactlyInAnyOrderElementsOf(end.goal());
+            assertThat(leader).isEqualTo(end.goal().getFirst());
+        }
+    }
+
+    @Test
+    void keepsALiveVoterWhileOneThatStaysIsDown() {
+        List<Integer> voters = List.of(0, 1, 2, 3);
+        ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));
+        assertThat(Step.next(map, 0, 0, voters, node -> node != 1, node -> node != 1)).isEmpty();
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true)).contains(new Step.Remove(2));
+    }
+
+    @Test
+    void copiesOneShardAtATimeToANode() {
+        List<Integer> voters = List.of(0, 1, 2);
+        ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true))
+                .contains(new Step.Publish(new Placement(voters, 3, List.of(0, 1, 3))));
+        assertThat(
+                Step.next(map.with(1, new Placement(voters, 3, List.of(0, 1, 3))), 0, 0, voters, _ -> true, _ -> true))
+                .isEmpty();
+    }
+
+    @Test
+    void handsBackOnlyToANodeThatHasCaughtUp() {
+        List<Integer> voters = List.of(0, 1, 2);
+        ClusterMap map = SIX.with(0, new Placement(voters, null, voters));
+        assertThat(Step.next(map, 0, 1, voters, _ -> true, node -> node != 0)).isEmpty();
+        assertThat(Step.next(map, 0, 1, voters, _ -> true, _ -> true)).contains(new Step.HandOver(0));
+    }
+
+    private static List<Integer> three(Random random) {
+        var nodes = new ArrayList<>(List.of(0, 1, 2, 3, 4, 5));
+        Collections.shuffle(nodes, random);
+        return new ArrayList<>(nodes.subList(0, 3));
+    }
+}

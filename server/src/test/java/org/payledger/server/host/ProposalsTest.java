@@ -1,0 +1,104 @@
+package org.payledger.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.payledger.server.host.Caller.Refusal;
+
+class ProposalsTest {
+    private static final boolean START = true;
+    private static final boolean FINISH = false;
+
+    private final List<List<Integer>> entries = new ArrayList<>();
+    private final Map<Integer, Refusal> refusals = new TreeMap<>();
+    private boolean leading = true;
+    private long nanos;
+    private final Proposals proposals = new Proposals(
+            (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame[0]).toList()), () -> nanos);
+
+    @Test
+    void proposesAtOnceWhenIdleAndGathersWhileBusyWithFinishingWorkFirst() {
+        offer(1, 10, START);
+        offer(2, 10, START);
+        offer(3, 10, FINISH);
+        assertThat(entries).containsExactly(List.of(1));
+        proposals.settled();
+        assertThat(entries).containsExactly(List.of(1), List.of(3, 2));
+    }
+
+    @Test
+    void refusesNewWorkButNotFinishingWorkWhenABacklogLasts() {
+        for (int frame = 0; frame < Proposals.MAX_IN_FLIGHT + 2; frame++)
+            offer(frame, Proposals.ENTRY_BYTES, START);
+        assertThat(entries).hasSize(Proposals.MAX_IN_FLIGHT);
+        nanos += Proposals.BACKLOG_NANOS + 1;
+        offer(50, 10, START);
+        offer(51, 10, FINISH);
+        offer(52, Proposals.MAX_WAITING_BYTES, FINISH);
+        assertThat(refusals).isEqualTo(Map.of(50, Refusal.OVERLOADED, 52, Refusal.OVERLOADED));
+    }
+
+    @Test
+    void refusesNothingWhenALightlyLoadedLogStalls() {
+        offer(1, 10, START);
+        offer(2, 10, START);
+        nanos += 5 * Proposals.BACKLOG_NANOS;
+        offer(3, 10, START);
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void dropsFramesWhoseGatewayHasGivenUp() {
+        offer(1, 10, START);
+        offer(2, 10, START);
+        nanos += Proposals.STALE_NANOS + 1;
+        offer(3, 10, START);
+        proposals.settled();
+        assertThat(entries).containsExactly(List.of(1), List.of(3));
+        assertThat(refusals).containsOnlyKeys(2);
+    }
+
+    @Test
+    void turnsEveryoneAwayWhenLeadershipIsLostAndWorksWhenItReturns() {
+        offer(1, 10, START);
+        offer(2, 10, FINISH);
+        leading = false;
+        proposals.settled();
+        assertThat(refusals).isEqualTo(Map.of(2, Refusal.NOT_LEADER));
+        leading = true;
+        offer(3, 10, START);
+        assertThat(entries).containsExactly(List.of(1), List.of(3));
+        assertThat(proposals.waitingBytes()).isZero();
+    }
+
+    @Test
+    void readsItsOwnEntriesAndRefusesAnUnknownFormat() {
+        var batch = new Batch(42, List.of(new byte[]{1, 2}, new byte[0], new byte[]{3}));
+        byte[] entry = batch.encode();
+        assertThat(Batch.decode(ByteBuffer.wrap(entry))).usingRecursiveComparison().isEqualTo(batch);
+        entry[0] = 9;
+        assertThatThrownBy(() -> Batch.decode(ByteBuffer.wrap(entry))).hasMessageContaining("format 9");
+    }
+
+    private void offer(int name, int size, boolean starts) {
+        byte[] frame = new byte[size];
+        frame[0] = (byte) name;
+        proposals.offer(frame, starts, new Caller() {
+            @Override
+            public void reply(byte[] replies) {
+                throw new AssertionError("only the state machine replies");
+            }
+
+            @Override
+            public void refuse(Refusal why) {
+                refusals.put(name, why);
+            }
+        });
+    }
+}

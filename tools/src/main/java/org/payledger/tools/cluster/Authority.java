@@ -1,0 +1,132 @@
+package org.payledger.tools.cluster;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.payledger.server.config.ConfigFiles;
+
+/** A cluster's own certificate authority, which signs its nodes' certificates. Keys are on the curve P-256. */
+final class Authority {
+    /** A certificate and its key, both PEM. */
+    record Identity(String certificate, String key) {}
+
+    private static final Duration LIFE = Duration.ofDays(3650);
+    /** Allows for machines whose clocks are behind. */
+    private static final Duration BACKDATED = Duration.ofDays(1);
+
+    private Authority() {}
+
+    static void create(Path certificateFile, Path keyFile) throws IOException {
+        try {
+            KeyPair keys = newKeys();
+            var name = new X500Name("CN=payledger cluster " + serial().toString(36));
+            var certificate = draft(name, name, keys.getPublic())
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            Identity identity = sign(certificate, keys.getPrivate(), keys);
+            Files.writeString(certificateFile, identity.certificate());
+            ConfigFiles.writePrivately(keyFile, identity.key());
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
+        }
+    }
+
+    /** Makes a certificate with which a host can both accept and open connections. */
+    static Identity issue(Path certificateFile, Path keyFile, String host) throws IOException {
+        try {
+            var authority = read(certificateFile, X509CertificateHolder.class);
+            PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey(read(keyFile, PrivateKeyInfo.class));
+            KeyPair keys = newKeys();
+            boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+            var certificate = draft(authority.getSubject(), new X500Name("CN=payledger node"), keys.getPublic())
+                    .addExtension(Extension.authorityKeyIdentifier, false,
+                            new JcaX509ExtensionUtils()
+                                    .createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo()))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false,
+                            new ExtendedKeyUsage(
+                                    new KeyPurposeId[]{KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}))
+                    .addExtension(Extension.subjectAlternativeName, false,
+                            new GeneralNames(
+                                    new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host)));
+            return sign(certificate, signer, keys);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot make a certificate for " + host + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(issuer, serial(), Date.from(now.minus(BACKDATED)),
+                Date.from(now.plus(LIFE)), subject, key)
+                .addExtension(Extension.subjectKeyIdentifier, false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+    }
+
+    private static Identity sign(X509v3CertificateBuilder draft, PrivateKey signer, KeyPair keys)
+            throws IOException, OperatorCreationException {
+        return new Identity(pem(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))),
+                pem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        var generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static BigInteger serial() {
+        return new BigInteger(120, new SecureRandom());
+    }
+
+    private static String pem(Object value) throws IOException {
+        var text = new StringWriter();
+        try (var writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        return text.toString();
+    }
+
+    private static <T> T read(Path file, Class<T> type) throws IOException {
+        try (var parser = new PEMParser(new StringReader(Files.readString(file)))) {
+            Object value = parser.readObject();
+            if (!type.isInstance(value))
+                throw new IOException(file + " is not the PEM file that `payledger init` wrote");
+            return type.cast(value);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package org.payledger.tools.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.LedgerClient;
+import org.payledger.consensus.Consensus;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeConfig;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** {@code payledger cluster}. The cluster carries each change out by itself, so a waiting command may be interrupted. */
+@Command(name = "cluster", description = "Add, drain and replace nodes, and add shards, while the cluster serves.")
+public final class ClusterCommand {
+    private static final long POLL_MILLIS = 250;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Command(name = "add", description = "Add nodes, and write their directories beside cluster.json.")
+    void add(@Mixin ClusterOptions cluster,
+            @Option(names = "--certificates", paramLabel = "DIR", description = SiteOptions.CERTIFICATES) @Nullable Path certificates,
+            @Parameters(arity = "1..*", split = ",", paramLabel = Site.SYNTAX, hideParamSyntax = true, description = Site.HELP) List<String> addresses)
+            throws IOException {
+        join(cluster, addresses.stream().map(Site::parse).toList(), certificates, null);
+    }
+
+    @Command(name = "replace", description = "Add a node that takes another's place once it starts.")
+    void replace(@Mixin ClusterOptions cluster,
+            @Option(names = "--certificates", paramLabel = "DIR", description = SiteOptions.CERTIFICATES) @Nullable Path certificates,
+            @Parameters(paramLabel = "NODE", description = "The number of the old node, which may be dead.") int old,
+            @Parameters(paramLabel = Site.SYNTAX, description = Site.HELP) String address) throws IOException {
+        join(cluster, List.of(Site.parse(address)), certificates, old);
+    }
+
+    @Command(name = "drain", description = "Move a node's replicas to other nodes, and remove it from the cluster.")
+    void drain(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NODE", description = "Its number.") int node)
+            throws IOException, InterruptedException {
+        LedgerClient client = cluster.client();
+        client.delete("/v1/cluster/nodes/" + node);
+        await(cluster, client, map -> map.member(node).state() == Member.State.REMOVED);
+        say("Node " + node + " holds nothing and has been removed. Stop it, and delete its directory.");
+    }
+
+    @Command(name = "shards", description = "Raise the number of shards, and move slots to the new ones.")
+    void shards(@Mixin ClusterOptions cluster,
+            @Parameters(paramLabel = "COUNT", description = "The new total.") int count)
+            throws IOException, InterruptedException {
+        LedgerClient client = cluster.client();
+        client.post("/v1/cluster/shards", Map.of("count", count));
+        await(cluster, client, ClusterMap::areSlotsEven);
+        say("The slots are spread over " + count + " shards.");
+    }
+
+    @Command(name = "wait", description = "Wait until no node is joining or leaving, and nothing is being moved.")
+    void awaitSettled(@Mixin ClusterOptions cluster) throws IOException, InterruptedException {
+        LedgerClient client = cluster.client();
+        await(cluster, client, ClusterMap::isSettled);
+        say("The cluster is settled.");
+    }
+
+    @Command(name = "force-quorum", description = {
+            "Make one replica its shard's only member, when the others are gone for good.",
+            "Run it on the replica's machine. Payments that only the lost replicas held are lost."})
+    void forceQuorum(
+            @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory.") Path dir,
+            @Option(names = "--accept-data-loss", required = true, description = "Says that the other replicas will never run again.") boolean accepted,
+            @Parameters(arity = "1..*", paramLabel = "SHARD") List<Integer> shards) throws IOException {
+        if (!accepted) throw new CommandFailure("give --accept-data-loss");
+        var directory = new NodeDirectory(dir);
+        int node = directory.readConfig().node();
+        List<Integer> held = Maps.load(directory).current().shardsOn(node);
+        if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
+        for (int shard : shards)
+            Consensus.forceQuorum(directory.consensus(), shard);
+        say("Node " + node + " now decides alone for the shards " + shards
+                + ". Replace the lost nodes to restore their copies.");
+    }
+
+    private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)
+            throws IOException {
+        var directory = new ClusterDirectory(cluster.directory());
+        NodeConfig model = directory.model().readConfig();
+        Site.requireDistinct(sites);
+        boolean tls = model.tls() != null;
+        List<Authority.@Nullable Identity> identities = new ArrayList<>();
+        for (Site site : sites) {
+            if (site.http().isLoopback() != model.httpListen().isLoopback()) {
+                throw new CommandFailure("a cluster's nodes are all on loopback, or none is");
+            }
+            identities.add(tls ? directory.identityOf(site.http().host(), certificates) : null);
+        }
+        LedgerClient client = cluster.client();
+        for (int i = 0; i < sites.size(); i++) {
+            Site site = sites.get(i);
+            Map<String, Object> body = new HashMap<>(
+                    Map.of("url", site.url(tls), "peer", site.peer().toString(), "zone", site.zone()));
+            if (replaces != null) body.put("replaces", replaces);
+            ClusterMap map = parse(client.post("/v1/cluster/nodes", body));
+            int id = map.present().stream().filter(member -> member.peer().equals(site.peer())).findFirst()
+                    .orElseThrow().id();
+            say("Node " + id + ": copy " + directory.join(map, id, site, identities.get(i)).root() + " to "
+                    + site.http().host()
+                    + ", and run `payledger node --dir DIRECTORY` there.");
+        }
+        say("Replicas move once a node has started. `payledger cluster wait` waits for that.");
+    }
+
+    private static void await(ClusterOptions cluster, LedgerClient client, Predicate<ClusterMap> done)
+            throws IOException, InterruptedException {
+        ClusterMap map = parse(client.get("/v1/cluster"));
+        while (!done.test(map)) {
+            Thread.sleep(POLL_MILLIS);
+            map = parse(client.get("/v1/cluster"));
+        }
+        var directory = new ClusterDirectory(cluster.directory());
+        if (directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))
+            directory.publishUrls(map);
+    }
+
+    private static ClusterMap parse(JsonNode map) {
+        return ConfigFiles.MAPPER.treeToValue(map, ClusterMap.class);
+    }
+
+    private void say(String line) {
+        PrintWriter out = spec.commandLine().getOut();
+        out.println(line);
+        out.flush();
+    }
+}

@@ -1,0 +1,187 @@
+package org.payledger.tools.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Consensus;
+import org.payledger.net.Address;
+import org.payledger.server.auth.Secrets;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeConfig;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cli.CommandFailure;
+import tools.jackson.core.JacksonException;
+
+/** The directory that {@code init} and {@code up} write: the clients' credentials, and a directory for each node. */
+public record ClusterDirectory(Path root) {
+    /** {@code cluster.json}. The authority's file is named relative to it. */
+    public record Access(List<String> urls, String apiKey, String webhookSecret, @Nullable String ca) {
+        @Override
+        public String toString() {
+            return urls.toString();
+        }
+    }
+
+    /**
+     * How the nodes are reached.
+     *
+     * @param certificates a directory with the user's own {@code ca.pem}, and {@code HOST.pem} and {@code HOST.key}
+     */
+    public record Security(boolean tls, @Nullable Path certificates) {
+        public static final Security PLAIN_TEXT = new Security(false, null);
+    }
+
+    private static final String AUTHORITY = "ca.pem";
+    private static final NodeConfig.TlsFiles TLS_FILES = new NodeConfig.TlsFiles(AUTHORITY, "node.pem", "node.key");
+
+    public NodeDirectory node(int id) {
+        return NodeDirectory.of(root, id);
+    }
+
+    public boolean holdsCluster() {
+        return Files.exists(accessFile());
+    }
+
+    public Path accessFile() {
+        return root.resolve("cluster.json");
+    }
+
+    public Access access() throws IOException {
+        try {
+            return ConfigFiles.MAPPER.readValue(Files.readAllBytes(accessFile()), Access.class);
+        } catch (JacksonException _) {
+            throw new CommandFailure(accessFile() + " is not as `payledger init` wrote it");
+        }
+    }
+
+    /** The numbers of the nodes whose directories are here. */
+    public List<Integer> nodes() throws IOException {
+        return Disk.list(root).stream().map(path -> path.getFileName().toString())
+                .filter(name -> name.matches("node-[0-9]{1,9}"))
+                .map(name -> Integer.valueOf(name.substring("node-".length()))).sorted().toList();
+    }
+
+    /**
+     * Writes a new cluster, or nothing if it fails. This is the only place where its first shards are founded.
+     *
+     * @param empty a map with no nodes
+     */
+    public ClusterMap found(ClusterMap empty, List<Site> sites, Security security, String jvmOptions)
+            throws IOException {
+        Site.requireDistinct(sites);
+        createPrivately(root);
+        if (holdsCluster() || !nodes().isEmpty())
+            throw new CommandFailure(root + " already holds a cluster, or part of one");
+        ClusterMap map = empty;
+        for (Site site : sites)
+            map = map.adding(site.url(security.tls()), site.peer(), site.zone(), null);
+        map = map.founded();
+        var access = new Access(map.members().stream().map(Member::url).toList(), Secrets.newApiKey(),
+                Secrets.newWebhookSecret(),
+                security.tls() ? AUTHORITY : null);
+        var draft = new ClusterDirectory(Files.createTempDirectory(root, ".draft"));
+        try {
+            draft.write(map, sites, access, security, jvmOptions);
+            for (Path file : Disk.list(draft.root))
+                Files.move(file, root.resolve(file.getFileName()));
+        } finally {
+            Disk.deleteTree(draft.root);
+        }
+        ConfigFiles.write(accessFile(), access);
+        return map;
+    }
+
+    /** The settings of a node here, from which those of a new one are made. */
+    NodeDirectory model() throws IOException {
+        if (nodes().isEmpty())
+            throw new CommandFailure(root + " needs the directory of one of the cluster's nodes, to copy its settings");
+        return node(nodes().getFirst());
+    }
+
+    /** Makes or finds a host's certificate. */
+    Authority.Identity identityOf(String host, @Nullable Path certificates) throws IOException {
+        if (certificates != null) {
+            return new Authority.Identity(Files.readString(certificates.resolve(host + ".pem")),
+                    Files.readString(certificates.resolve(host + ".key")));
+        }
+        if (!Files.exists(authorityKey()))
+            throw new CommandFailure(authorityKey() + " is missing: give --certificates");
+        return Authority.issue(root.resolve(AUTHORITY), authorityKey(), host);
+    }
+
+    /** Writes the directory of a node that has just been added to the map. It holds no data. */
+    NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity) throws IOException {
+        NodeDirectory model = model();
+        writeNode(map, id, site, model.readConfig(), identity, Files.readString(model.jvmOptions()));
+        publishUrls(map);
+        return node(id);
+    }
+
+    /** Makes {@code cluster.json} list the nodes of a map. */
+    void publishUrls(ClusterMap map) throws IOException {
+        Access old = access();
+        ConfigFiles.write(accessFile(), new Access(map.present().stream().map(Member::url).toList(), old.apiKey(),
+                old.webhookSecret(), old.ca()));
+    }
+
+    private void write(ClusterMap map, List<Site> sites, Access access, Security security, String jvmOptions)
+            throws IOException {
+        if (security.certificates() != null)
+            Files.copy(security.certificates().resolve(AUTHORITY), root.resolve(AUTHORITY));
+        else if (security.tls()) Authority.create(root.resolve(AUTHORITY), authorityKey());
+        Site first = sites.getFirst();
+        boolean exposed = !security.tls() && sites.stream().anyMatch(site -> !site.http().isLoopback());
+        var model = new NodeConfig(NodeConfig.FORMAT, 0, first.http(), first.peer(), Secrets.newPeerSecret(), null,
+                security.tls() ? TLS_FILES : null,
+                exposed ? true : null, Secrets.hash(access.apiKey()), List.of(access.webhookSecret()), null);
+        for (int id = 0; id < sites.size(); id++) {
+            Site site = sites.get(id);
+            writeNode(map, id, site, model,
+                    security.tls() ? identityOf(site.http().host(), security.certificates()) : null, jvmOptions);
+            for (int shard : map.shardsOn(id))
+                Consensus.found(node(id).consensus(), shard, id, map.holdersOf(shard));
+        }
+    }
+
+    private void writeNode(ClusterMap map, int id, Site site, NodeConfig model, Authority.@Nullable Identity identity,
+            String jvmOptions)
+            throws IOException {
+        NodeDirectory node = node(id);
+        NodeConfig config = ConfigFiles.edited(node.config(), model, json -> {
+            json.put("node", id).put("http_listen", listening(site.http())).put("peer_listen", listening(site.peer()))
+                    .remove("peer_overrides");
+            if (identity != null) json.set("tls", ConfigFiles.MAPPER.valueToTree(TLS_FILES));
+        });
+        createPrivately(node.root());
+        if (identity != null) {
+            ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.authority()),
+                    Files.readString(root.resolve(AUTHORITY)));
+            ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.certificate()), identity.certificate());
+            ConfigFiles.writePrivately(node.root().resolve(TLS_FILES.key()), identity.key());
+        }
+        ConfigFiles.writePrivately(node.jvmOptions(), jvmOptions);
+        ConfigFiles.write(node.firstMap(), map);
+        ConfigFiles.write(node.config(), config);
+    }
+
+    private Path authorityKey() {
+        return root.resolve("ca.key");
+    }
+
+    /** A machine may not know itself by the name that others use, so beyond loopback a node listens on every interface. */
+    private static String listening(Address advertised) {
+        return (advertised.isLoopback() ? advertised : new Address("0.0.0.0", advertised.port())).toString();
+    }
+
+    private static void createPrivately(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) return;
+        Disk.createDirectories(directory);
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+}

@@ -1,0 +1,53 @@
+package org.payledger.tools.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Member;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code payledger init}. */
+@Command(name = "init", description = "Write the configuration and credentials of a new cluster.")
+public final class InitCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--dir", paramLabel = "D", description = "Where to write them. Default: .payledger")
+    private Path dir = Path.of(".payledger");
+
+    @Mixin
+    private SiteOptions nodes;
+
+    @Mixin
+    private LedgerOptions ledger;
+
+    @Override
+    public Integer call() throws IOException {
+        List<Site> sites = nodes.sites();
+        var directory = new ClusterDirectory(dir);
+        ClusterMap map = directory.found(ledger.newMap(sites.size(), sites.size()), sites, nodes.security(),
+                JvmOptions.forOwnMachine());
+        PrintWriter out = spec.commandLine().getOut();
+        out.printf("Wrote a cluster of %d nodes and %d shards, with %s.%n", sites.size(), map.placements().size(),
+                describeReplicas(map));
+        for (Member member : map.members())
+            out.printf("  %s  %s%n", dir.resolve("node-" + member.id()), member.url());
+        out.println("Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
+        out.println("Clients need " + directory.accessFile() + (nodes.security().tls() ? " and ca.pem." : "."));
+        out.flush();
+        return 0;
+    }
+
+    static String describeReplicas(ClusterMap map) {
+        return map.replicas() == 1
+                ? "one replica (no fault tolerance: for development only)"
+                : map.replicas() + " replicas of each";
+    }
+}

@@ -1,0 +1,43 @@
+package org.payledger.tools.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The contents of a node's {@code jvm.options}, and the number of shards that suits a machine. */
+public final class JvmOptions {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final String COMMON = """
+            # Read by `payledger node`. The node sizes its threads and caches by these cores and this heap.
+            -XX:+UseG1GC
+            -XX:MaxGCPauseMillis=15
+            -XX:+UseCompactObjectHeaders
+            -XX:+ExitOnOutOfMemoryError
+            -Dio.netty.leakDetection.level=disabled
+            """;
+
+    private JvmOptions() {}
+
+    /** Half of the memory is left for filters, socket buffers and the page cache. */
+    public static String forOwnMachine() {
+        return COMMON + """
+                -XX:InitialRAMPercentage=50
+                -XX:MaxRAMPercentage=50
+                """;
+    }
+
+    /** For one of several nodes on this machine, with as much again left for whatever else runs here. */
+    static String forSharedMachine(int nodes) {
+        long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 4096);
+        return COMMON + """
+                -XX:ActiveProcessorCount=%d
+                -Xms%dm
+                -Xmx%dm
+                """.formatted(Math.ceilDiv(CORES, nodes), heapMb / 4, heapMb);
+    }
+
+    /** Every node leads as many shards. More would thin the batches, and fewer would leave cores idle. */
+    static int shardsForSharedMachine(int nodes) {
+        return nodes * Math.clamp(CORES / (5L * nodes), 1, 4);
+    }
+}

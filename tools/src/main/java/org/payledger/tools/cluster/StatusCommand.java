@@ -1,0 +1,58 @@
+package org.payledger.tools.cluster;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.Output;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+
+/** {@code payledger status}. */
+@Command(name = "status", description = "Show the nodes, the shards and any problems. Exits with 1 if there are some.")
+public final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() {
+        JsonNode status = cluster.client().get("/v1/status");
+        output.print(status, () -> print(status));
+        return status.path("problems").isEmpty() ? 0 : 1;
+    }
+
+    private void print(JsonNode status) {
+        List<JsonNode> shards = status.path("shards").valueStream().toList();
+        output.table(List.of("node", "url", "zone", "state", "membership", "leads", "payments/s", "store MB"),
+                status.path("nodes").valueStream()
+                        .map(node -> List.of(node.path("id"), node.path("url"), node.path("zone"), node.path("state"),
+                                node.path("membership"),
+                                shards.stream().filter(shard -> shard.path("leader").equals(node.path("id"))).count(),
+                                node.path("payments_per_second"), node.path("disk_bytes").asLong() >> 20))
+                        .toList());
+        output.out().println();
+        output.table(List.of("shard", "slots", "leader", "replicas", "caught up", "goal"),
+                shards.stream()
+                        .map(shard -> List.of(shard.path("id"), shard.path("slots"), shard.path("leader"),
+                                nodes(shard.path("replicas")),
+                                nodes(shard.path("caught_up")), nodes(shard.path("goal"))))
+                        .toList());
+        JsonNode traffic = status.path("traffic");
+        JsonNode exceptions = status.path("open_exceptions");
+        output.out().printf("%n%,d payments/s, p50 %.1f ms, p99 %.1f ms. Open exceptions: %s.%n",
+                traffic.path("payments_per_second").asLong(),
+                traffic.path("p50_ms").asDouble(), traffic.path("p99_ms").asDouble(),
+                exceptions.isNumber() ? exceptions : "unknown");
+        if (!status.path("settled").asBoolean()) output.out().println("The cluster is changing shape.");
+        status.path("problems").forEach(problem -> output.out().println("Problem: " + problem.asString()));
+    }
+
+    private static String nodes(JsonNode list) {
+        return list.valueStream().map(JsonNode::asInt).sorted().map(String::valueOf).collect(Collectors.joining(" "));
+    }
+}

@@ -1,0 +1,103 @@
+package org.payledger.tools.cluster;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.node.PidFile;
+import org.payledger.tools.cli.CommandFailure;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code payledger up}. */
+@Command(name = "up", description = "Start or reopen a cluster on this machine, and run it until Ctrl-C.")
+public final class UpCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: 3")
+    private @Nullable Integer nodes;
+
+    @Option(names = "--dir", paramLabel = "D", description = "Where the cluster is kept. Default: .payledger")
+    private Path dir = Path.of(".payledger");
+
+    @Option(names = "--port", paramLabel = "P", description = "The first of two ports a node. Default: 7400")
+    private @Nullable Integer port;
+
+    @Option(names = "--tls", description = "Use TLS, as a cluster on separate machines does.")
+    private boolean tls;
+
+    @Mixin
+    private LedgerOptions ledger;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var directory = new ClusterDirectory(dir);
+        if (!directory.holdsCluster()) {
+            LocalCluster.found(dir, Objects.requireNonNullElse(nodes, 3), ledger,
+                    Objects.requireNonNullElse(port, 7400), tls);
+        }
+        ClusterMap map = Maps.load(directory.model()).current();
+        requireSameAs(map, directory);
+        try (var cluster = new LocalCluster(dir)) {
+            cluster.startAll();
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(() -> stopRestartedNodes(directory), "stop-restarted-nodes"));
+            PrintWriter out = spec.commandLine().getOut();
+            out.printf("ready: %s%n", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(" ")));
+            out.printf("%d shards, with %s. The API key is in %s. Ctrl-C stops the cluster.%n", map.placements().size(),
+                    InitCommand.describeReplicas(map), directory.accessFile());
+            out.flush();
+            for (int node : cluster.started())
+                cluster.process(node).onExit().thenAccept(ended -> reportEnd(node, ended.exitValue(), cluster));
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+
+    private void requireSameAs(ClusterMap map, ClusterDirectory directory) throws IOException {
+        ledger.requireSameAs(map);
+        LedgerOptions.same("--nodes", nodes == null || nodes == map.present().size());
+        LedgerOptions.same("--port", port == null || port == 0 || port == URI.create(map.member(0).url()).getPort());
+        LedgerOptions.same("--tls", !tls || directory.access().ca() != null);
+        if (!map.present().getFirst().peer().isLoopback())
+            throw new CommandFailure(dir + " holds a cluster for other machines");
+        for (int node : directory.nodes()) {
+            if (PidFile.holder(directory.node(node)).isPresent())
+                throw new CommandFailure("node " + node + " of " + dir + " is already running");
+        }
+    }
+
+    private void reportEnd(int node, int status, LocalCluster cluster) {
+        // SIGINT and SIGTERM, which are how the whole cluster is stopped.
+        if (status == 130 || status == 143) return;
+        PrintWriter err = spec.commandLine().getErr();
+        err.printf("Node %d ended with status %d: see %s. To start it again: payledger node --dir %s%n", node, status,
+                cluster.log(node),
+                cluster.directory(node).root());
+        err.flush();
+    }
+
+    /** A node that was started again with {@code payledger node} is no child of this process, but is part of the cluster. */
+    private void stopRestartedNodes(ClusterDirectory directory) {
+        try {
+            List<ProcessHandle> running = new ArrayList<>();
+            for (int node : directory.nodes())
+                PidFile.holder(directory.node(node)).ifPresent(running::add);
+            running.forEach(ProcessHandle::destroy);
+        } catch (IOException e) {
+            spec.commandLine().getErr().println("Could not look for restarted nodes: " + e.getMessage());
+        }
+    }
+}

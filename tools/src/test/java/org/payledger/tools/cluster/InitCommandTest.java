@@ -1,0 +1,86 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
+
+/** These write files only. No node is started, and no address is dialled. */
+class InitCommandTest {
+    private static final String MACHINES = "a.example@one,b.example:8443@two [2001:db8::1]@three";
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void usesTlsBeyondLoopbackAndKeepsEverySecretPrivate() throws IOException {
+        assertThat(init(dir, MACHINES).status()).isZero();
+        var cluster = new ClusterDirectory(dir);
+        assertThat(cluster.access().urls()).containsExactly("https://a.example:7400", "https://b.example:8443",
+                "https://[2001:db8::1]:7400");
+        assertThat(Maps.load(cluster.node(1)).current().members()).extracting(Member::zone).containsExactly("one",
+                "two", "three");
+        assertThat(cluster.node(1).readConfig().peerListen().port()).isEqualTo(8444);
+        assertThat(Files.readString(cluster.node(1).config())).doesNotContain(cluster.access().apiKey());
+        for (Path secret : List.of(cluster.accessFile(), dir.resolve("ca.key"), cluster.node(0).config(),
+                dir.resolve("node-2/node.key"))) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret))).isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void takesTheUsersCertificatesAndWritesNothingIfOneIsMissing() throws IOException {
+        Path own = Files.createDirectory(dir.resolve("own"));
+        Authority.create(own.resolve("ca.pem"), own.resolve("ca.key"));
+        var identity = Authority.issue(own.resolve("ca.pem"), own.resolve("ca.key"), "a.example");
+        Files.writeString(own.resolve("a.example.pem"), identity.certificate());
+        Path root = dir.resolve("cluster");
+        assertThat(init(root, "--certificates " + own + " a.example").err()).contains("a.example.key");
+        assertThat(root).isEmptyDirectory();
+
+        Files.writeString(own.resolve("a.example.key"), identity.key());
+        assertThat(init(root, "--certificates " + own + " a.example").out()).contains("for development only");
+        assertThat(root.resolve("node-0/node.pem")).hasContent(identity.certificate());
+        assertThat(root.resolve("ca.key")).doesNotExist();
+    }
+
+    @Test
+    void neverOverwritesACluster() throws IOException {
+        init(dir, "localhost");
+        String before = Files.readString(dir.resolve("cluster.json"));
+        assertThat(init(dir, "localhost").err()).contains("already holds a cluster");
+        assertThat(dir.resolve("cluster.json")).hasContent(before).content().contains("http://localhost:7400");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a b                     | 3 replicas need at least 3 nodes
+            a:7400 a:7401 b         | a:7401 is used twice
+            a b localhost           | cannot reach a node on loopback
+            a b c:99999             | is not HOST
+            a b https://c           | is not HOST
+            --shards 0 a b c        | --shards must be from 1
+            --replicas 2 a b c      | --replicas must be 3 or 5
+            --retention soon a b c  | --retention must be
+            """)
+    void refusesWhatCouldNotWork(String arguments, String message) {
+        assertThat(init(dir, arguments).err()).contains(message);
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    private static TestCluster.Run init(Path root, String arguments) {
+        return TestCluster
+                .command(Stream.concat(Stream.of("init", "--dir", root.toString()), Stream.of(arguments.split(" ")))
+                        .toArray(String[]::new));
+    }
+}

@@ -1,0 +1,87 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.payledger.client.ClientBuilder;
+import org.payledger.client.LedgerClient;
+import org.payledger.tools.Main;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster of real processes on free ports, for tests. Closing it kills the nodes and deletes their files. */
+public record TestCluster(LocalCluster nodes) implements AutoCloseable {
+    /** Makes the nodes start in half the time on few cores, at the cost of their top speed. */
+    private static final String QUICK_START = "-XX:TieredStopAtLevel=1\n";
+
+    /** What a command did. */
+    public record Run(int status, String out, String err) {}
+
+    /** Writes a cluster into a new or empty directory, starts it, and waits until it is ready. */
+    public static TestCluster start(Path dir, int nodes, int shards) throws IOException, InterruptedException {
+        LocalCluster.found(dir, nodes, LedgerOptions.withShards(shards), 0, false);
+        return start(dir);
+    }
+
+    /** Starts the cluster that a directory holds. */
+    public static TestCluster start(Path dir) throws IOException, InterruptedException {
+        var directory = new ClusterDirectory(dir);
+        for (int node : directory.nodes()) {
+            Files.writeString(directory.node(node).jvmOptions(), JvmOptions.forSharedMachine(16) + QUICK_START);
+        }
+        var cluster = new LocalCluster(dir);
+        try {
+            return new TestCluster(cluster.startAll());
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Runs a {@code payledger} command in this process. */
+    public static Run command(String... arguments) {
+        var out = new StringWriter();
+        var err = new StringWriter();
+        int status = Main.commandLine().setOut(new PrintWriter(out, true)).setErr(new PrintWriter(err, true))
+                .execute(arguments);
+        return new Run(status, out.toString(), err.toString());
+    }
+
+    /** Runs a command against this cluster, which must succeed, and returns its output. */
+    public String run(String... arguments) {
+        Run run = command(Stream.concat(Stream.of(arguments), Stream.of("--dir", nodes.root().toString()))
+                .toArray(String[]::new));
+        assertThat(run.status()).as("%s: %s", List.of(arguments), run).isZero();
+        return run.out();
+    }
+
+    /** A builder for a client of all the nodes, which retries for a minute. */
+    public ClientBuilder client() {
+        var builder = LedgerClient.builder(nodes.urls(), nodes.apiKey()).webhookSecret(nodes.webhookSecret())
+                .timeout(Duration.ofMinutes(1));
+        Path authority = nodes.root().resolve("ca.pem");
+        return Files.exists(authority) ? builder.trust(authority) : builder;
+    }
+
+    /** Polls {@code /v1/status} until it passes a test. The caller's own timeout ends the wait. */
+    public JsonNode awaitStatus(Predicate<JsonNode> test) throws InterruptedException {
+        LedgerClient client = client().build();
+        while (true) {
+            JsonNode status = client.get("/v1/status");
+            if (test.test(status)) return status;
+            Thread.sleep(100);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        nodes.destroy();
+    }
+}
