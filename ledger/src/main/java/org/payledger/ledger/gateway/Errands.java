@@ -37,23 +37,25 @@ final class Errands {
                 return completedFuture(reply);
             }
             if (tries == MAX_TRIES) throw new Unavailable("the account is too contended to decide this now", false);
-            return calls.pause(tries).thenCompose(_ -> fetch(reply)).thenCompose(fetched -> {
-                // The shard has applied the counters and openings that it was sent; what is known stays true.
-                List<Aid> next = new ArrayList<>(aids);
-                next.removeIf(aid -> aid instanceof Aid.Yield || aid instanceof Aid.Opening);
-                fetched.forEach(next::addAll);
-                return run(send, next, tries + 1);
-            });
+            return calls.pause(tries)
+                    .thenCompose(_ -> fetch(reply, aids.stream().anyMatch(Aid.Yield.class::isInstance)))
+                    .thenCompose(fetched -> {
+                        // The shard has applied the counters and openings that it was sent; what is known stays true.
+                        List<Aid> next = new ArrayList<>(aids);
+                        next.removeIf(aid -> aid instanceof Aid.Yield || aid instanceof Aid.Opening);
+                        fetched.forEach(next::addAll);
+                        return run(send, next, tries + 1);
+                    });
         });
     }
 
-    private CompletableFuture<List<List<Aid>>> fetch(Reply obstacle) {
+    private CompletableFuture<List<List<Aid>>> fetch(Reply obstacle, boolean gathered) {
         return switch (obstacle) {
             case Reply.Unopened(int shard, List<String> accounts) -> Futures.all(accounts,
                     account -> calls.writeHome(account, new Command.Join(account, shard)).thenApply(Errands::aids));
             case Reply.Lacking(int shard, List<Need> needs) -> Futures.all(needs, need -> {
                 HomeView home = need.home();
-                return home != null ? gather(need, home) : ask(shard, need);
+                return home != null ? gather(need, home, gathered) : ask(shard, need);
             });
             default -> completedFuture(List.of());
         };
@@ -69,7 +71,7 @@ final class Errands {
      * For a home: collects rights from its span. If they fall short, it reads the span again. At an instant between
      * the two reads, the account had at most what the second saw come in, less what the first saw go out.
      */
-    private CompletableFuture<List<Aid>> gather(Need need, HomeView home) {
+    private CompletableFuture<List<Aid>> gather(Need need, HomeView home, boolean again) {
         String id = home.id();
         return spans
                 .visit(home, link -> calls.write(link.shard(), new Command.Gather(id, link.counters(), need.missing())))
@@ -80,7 +82,9 @@ final class Errands {
                         aids.add(new Aid.Yield(id, visited.link().shard(), visited.counters()));
                         collected = collected.add(visited.link().counters().dueFrom(visited.counters()));
                     }
-                    if (need.debit() == 0 || collected.compareTo(need.missing()) >= 0) return completedFuture(aids);
+                    // What seemed enough before may have come from the very part that is asking.
+                    boolean enough = !again && collected.compareTo(need.missing()) >= 0;
+                    if (enough || need.debit() == 0) return completedFuture(aids);
                     return spans.read(id).thenApply(second -> {
                         aids.add(new Aid.Bound(id, second.orElseThrow().inflow().subtract(first.outflow())));
                         return aids;

@@ -1,0 +1,86 @@
+package org.payledger.ledger.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.MemoryStore;
+import org.payledger.ledger.store.Store;
+
+/** A shard whose log commits frames in batches, and whose leader may change. */
+final class SimulatedShard {
+    private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
+
+    private record Pending(byte[] frame, Consumer<byte[]> reply) {}
+
+    private record LogEntry(long clock, List<byte[]> frames) {}
+
+    final MemoryStore store = new MemoryStore();
+    boolean reachable = true;
+
+    private final Function<Store, Shard> open;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Runnable committed;
+    private final List<LogEntry> log = new ArrayList<>();
+    private List<Pending> pending = new ArrayList<>();
+    private Shard shard;
+    private long skewMicros;
+
+    SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random, Runnable committed) {
+        this.open = open;
+        this.scheduler = scheduler;
+        this.random = random;
+        this.committed = committed;
+        shard = open.apply(store);
+    }
+
+    void receive(ShardPort.Access access, byte[] frame, Consumer<byte[]> reply) {
+        if (!reachable) return;
+        if (access == ShardPort.Access.READ) {
+            reply.accept(shard.read(frame));
+            return;
+        }
+        if (pending.isEmpty()) scheduler.after(random.nextLong(100, 2000), this::commit);
+        pending.add(new Pending(frame, reply));
+    }
+
+    /** The new leader has only what is stored, and its own clock. Some pending frames commit unanswered. */
+    void changeLeader(long skew) {
+        skewMicros = skew;
+        shard = open.apply(store);
+        pending = new ArrayList<>(
+                pending.stream().filter(_ -> random.nextBoolean()).map(kept -> new Pending(kept.frame, _ -> {}))
+                        .toList());
+    }
+
+    /** The store of a follower that applied the same log, and answered no reads. */
+    MemoryStore follower() {
+        MemoryStore copy = new MemoryStore();
+        Shard follower = open.apply(copy);
+        for (LogEntry entry : log) {
+            follower.begin(entry.clock);
+            entry.frames.forEach(frame -> follower.apply(frame, false));
+            follower.end();
+        }
+        return copy;
+    }
+
+    private void commit() {
+        List<Pending> batch = pending;
+        pending = new ArrayList<>();
+        LogEntry entry = new LogEntry(EPOCH_MICROS + scheduler.now() + skewMicros,
+                batch.stream().map(Pending::frame).toList());
+        log.add(entry);
+        shard.begin(entry.clock);
+        List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
+        shard.end();
+        committed.run();
+        for (int i = 0; i < replies.size(); i++) {
+            batch.get(i).reply.accept(replies.get(i));
+        }
+    }
+}

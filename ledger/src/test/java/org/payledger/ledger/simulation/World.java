@@ -1,0 +1,112 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.Shard;
+
+/** A ledger's shards, and the network between them and any number of gateways. */
+public final class World {
+    private static final long TIMEOUT_MICROS = 150_000;
+    private static final long LATEST_MICROS = 4_000_000;
+
+    final Scheduler scheduler = new Scheduler();
+    final SplittableRandom random;
+    final LedgerRules rules;
+    final SlotMap genesis;
+    final List<SimulatedShard> shards = new ArrayList<>();
+    Weather weather = Weather.CALM;
+    Runnable onCommit = () -> {};
+    SlotMap map;
+    /** A hash of every reply and when it was sent. */
+    long trace;
+
+    /** A node that takes requests. Once it has crashed, nothing that it started goes any further. */
+    final class Node implements ShardPort {
+        final Gateway gateway = new Gateway(this, rules, () -> this.knownMap);
+        SlotMap knownMap = map;
+        boolean crashed;
+
+        @Override
+        public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            transmit(() -> shards.get(shard).receive(access, frame, answer -> {
+                trace = Hashes.mix(trace + scheduler.now() + Arrays.hashCode(answer));
+                transmit(whileAlive(() -> reply.complete(answer)));
+            }));
+            scheduler.after(TIMEOUT_MICROS, whileAlive(() -> {
+                if (!reply.isDone()) reply.completeExceptionally(new Unavailable("timed out", false));
+            }));
+            return reply;
+        }
+
+        @Override
+        public void soon(Runnable task) {
+            scheduler.after(random.nextLong(50), whileAlive(task));
+        }
+
+        @Override
+        public void after(long delayMillis, Runnable task) {
+            scheduler.after(delayMillis * 1000, whileAlive(task));
+        }
+
+        private Runnable whileAlive(Runnable task) {
+            return () -> {
+                if (!crashed) task.run();
+            };
+        }
+    }
+
+    /** @param spare how many more shards stand by, with no slots */
+    public World(long seed, LedgerRules rules, int shardCount, int spare) {
+        random = new SplittableRandom(seed);
+        this.rules = rules;
+        genesis = SlotMap.even(shardCount);
+        map = genesis;
+        for (int i = 0; i < shardCount + spare; i++) {
+            int number = i;
+            shards.add(new SimulatedShard(store -> new Shard(number, rules, genesis, store), scheduler, random,
+                    () -> onCommit.run()));
+        }
+    }
+
+    public Gateway newGateway() {
+        return new Node().gateway;
+    }
+
+    public ShardPort newPort() {
+        return new Node();
+    }
+
+    /** Runs the world until a future is done. */
+    public <T> T await(CompletableFuture<T> future) {
+        assertThat(scheduler.runUntil(future::isDone, 60_000_000)).as("finishes").isTrue();
+        return future.join();
+    }
+
+    public void pass(long micros) {
+        scheduler.runUntil(() -> false, micros);
+    }
+
+    public void setReachable(int shard, boolean reachable) {
+        shards.get(shard).reachable = reachable;
+    }
+
+    private void transmit(Runnable arrival) {
+        if (random.nextDouble() < weather.loss()) return;
+        do {
+            boolean late = random.nextDouble() < weather.lateness();
+            scheduler.after(random.nextLong(late ? LATEST_MICROS : weather.maxDelayMicros()), arrival);
+        } while (random.nextDouble() < weather.duplication());
+    }
+}
