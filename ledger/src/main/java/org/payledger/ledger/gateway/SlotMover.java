@@ -40,16 +40,24 @@ final class SlotMover {
         return copy(move, cursor -> new Query.Claims(move, cursor))
                 .thenCompose(_ -> repeat(move, cursor -> new Command.Pack(move, cursor)))
                 .thenCompose(_ -> copy(move, cursor -> new Query.Packed(move, cursor)))
-                .thenCompose(_ -> calls.write(move.target(), new Command.Own(move)))
+                .thenCompose(_ -> deliver(move, new Command.Own(move)))
                 .thenCompose(_ -> repeat(move, _ -> new Command.EndMove(move)));
     }
 
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
         return Futures.loop(START, cursor -> calls.read(move.source(), query.apply(cursor))
                 .thenCompose(reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
-                        ? calls.write(move.target(), new Command.Unpack(move, parcels))
+                        ? deliver(move, new Command.Unpack(move, parcels))
                                 .thenApply(_ -> next.length == 0 ? Optional.empty() : Optional.of(next))
                         : completedFuture(Optional.empty())));
+    }
+
+    private CompletableFuture<Reply> deliver(Move move, Command command) {
+        return calls.write(move.target(), command).thenApply(reply -> {
+            if (reply instanceof Reply.Later)
+                throw new Unavailable("an earlier move of these slots is unfinished", false);
+            return reply;
+        });
     }
 
     private CompletableFuture<Boolean> repeat(Move move, Function<byte[], Command> command) {

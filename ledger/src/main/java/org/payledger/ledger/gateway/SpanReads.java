@@ -20,7 +20,7 @@ import org.payledger.ledger.protocol.Sums;
 
 /** Reads an account by reading its home, and then each part that the home names and has not frozen. */
 final class SpanReads {
-    private static final int MAX_READS = 3;
+    private static final int MAX_READS = 20;
 
     private final Calls calls;
 
@@ -81,11 +81,9 @@ final class SpanReads {
     private CompletableFuture<Optional<AccountView>> account(String id, int reads) {
         return read(id).thenCompose(span -> {
             if (span.isEmpty() || span.get().coherent()) return completedFuture(span.map(SpanView::view));
-            if (reads < MAX_READS) return account(id, reads + 1);
-            // The sum could hold a debit without the credit that paid for it, which no single instant can.
-            AccountView seen = span.get().view();
-            return balanceAt(id, calls.clock()).thenApply(instant -> Optional.of(new AccountView(seen.definition(),
-                    instant.orElseThrow().balance(), seen.held(), seen.owed(), seen.subAccounts())));
+            // The sum could hold a debit without the credit that paid for it.
+            if (reads == MAX_READS) throw new Unavailable("the account's funds are moving between shards", false);
+            return calls.pause(reads).thenCompose(_ -> account(id, reads + 1));
         });
     }
 

@@ -67,6 +67,16 @@ final class Moves {
         return move.equals(territory.leaving()) ? answer.get() : Reply.ABSENT;
     }
 
+    /**
+     * Acts as a move's target, unless it is complete. Slots may not come back while the move that took them away is
+     * unfinished, or a repeated step of that move would give them away again.
+     */
+    Reply receiving(Move move, Supplier<Reply> action) {
+        if (arrived.get(RowKeys.arrived(move)) != null) return Reply.OK;
+        Move leaving = territory.leaving();
+        return leaving != null && leaving.from() < move.to() && move.from() < leaving.to() ? Reply.LATER : action.get();
+    }
+
     void claimed(KeyHash key, Claim claim) {
         Move move = territory.leaving();
         if (move != null && move.covers(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
@@ -100,8 +110,7 @@ final class Moves {
         return new Reply.Parcels(page.map(Rows.Row::value), page.next());
     }
 
-    Reply unpack(Move move, List<Parcel> parcels) {
-        if (arrived.get(RowKeys.arrived(move)) != null) return Reply.OK;
+    Reply unpack(List<Parcel> parcels) {
         for (Parcel parcel : parcels) {
             switch (parcel) {
                 case Parcel.OfClaim(KeyHash key, Claim claim) -> {
@@ -116,10 +125,8 @@ final class Moves {
     }
 
     Reply own(Move move) {
-        if (arrived.get(RowKeys.arrived(move)) == null) {
-            arrived.put(RowKeys.arrived(move), new Rows.Present());
-            territory.reassign(move);
-        }
+        arrived.put(RowKeys.arrived(move), new Rows.Present());
+        territory.reassign(move);
         return Reply.OK;
     }
 

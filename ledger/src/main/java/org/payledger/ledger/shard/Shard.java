@@ -191,8 +191,8 @@ public final class Shard {
             case Command.SetRegister set -> registers.set(set);
             case Command.BeginMove begin -> moves.begin(begin);
             case Command.Pack(Move move, byte[] cursor) -> moves.during(move, () -> moves.pack(move, cursor));
-            case Command.Unpack(Move move, List<Parcel> parcels) -> moves.unpack(move, parcels);
-            case Command.Own(Move move) -> moves.own(move);
+            case Command.Unpack(Move move, List<Parcel> parcels) -> moves.receiving(move, () -> moves.unpack(parcels));
+            case Command.Own(Move move) -> moves.receiving(move, () -> moves.own(move));
             case Command.EndMove(Move move) -> moves.during(move, moves::end);
         };
     }

@@ -153,6 +153,8 @@ final class Simulation {
         notifications.check(gateway, keysExpire);
         readers.check();
         world.pass(SECOND);
+        // Clocks here may differ by more than a key's window, which would rightly expire the payouts below.
+        world.await(gateway.snapshot());
         for (String id : Readers.ACCOUNTS) {
             AccountView view = world.await(gateway.account(id)).orElseThrow();
             assertThat(view.balance()).as("balance of %s", id).isEqualTo(truth.balance(id));
