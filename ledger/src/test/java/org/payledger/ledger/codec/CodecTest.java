@@ -1,0 +1,134 @@
+package org.payledger.ledger.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.KeyResult;
+
+final class CodecTest {
+    private static final List<Class<?>> STORED = List.of(Transaction.class, Sequel.class, AccountRow.class,
+            AccountRow.Span.class, Claim.class, KeyResult.class, Parked.class, Parcel.class, Anomaly.class,
+            Register.class,
+            Header.Stored.class, SlotMap.class, Move.class);
+    private static final List<Class<?>> SENT = List.of(Command.class, Query.class, Reply.class);
+
+    private record Sample(long number, @Fixed long hash, int small, boolean flag, String text, BigInteger exact,
+            List<String> list, @Nullable Long optional, AccountKind kind, Order order) {}
+
+    @Property(seed = "1")
+    void decodesWhatItEncodes(@ForAll long number, @ForAll int small, @ForAll boolean flag, @ForAll List<Integer> list,
+            @ForAll BigInteger exact, @ForAll AccountKind kind) {
+        Sample sample = new Sample(number, ~number, small, flag, "é" + small, exact.shiftLeft(small & 127),
+                list.stream().map(String::valueOf).toList(), flag ? null : number, kind,
+                new Order.Release(new TransactionId(3, 4, small)));
+        Codec<Sample> codec = Codec.of(Sample.class);
+        assertThat(codec.decode(codec.encode(sample))).isEqualTo(sample);
+    }
+
+    @Test
+    void anyBytesGiveAValueOrMalformed() {
+        SplittableRandom random = new SplittableRandom(7);
+        for (Class<?> type : Stream.concat(STORED.stream(), SENT.stream()).toList()) {
+            int decoded = 0;
+            for (int i = 0; i < 20_000; i++) {
+                byte[] bytes = new byte[random.nextInt(60)];
+                for (int at = 0; at < bytes.length; at++) {
+                    bytes[at] = (byte) random.nextInt(random.nextInt(8) == 0 ? 256 : random.nextBoolean() ? 3 : 1);
+                }
+                decoded += survives(type, bytes) ? 1 : 0;
+            }
+            assertThat(decoded).as("how often the input for %s was valid", type).isLessThan(20_000);
+        }
+    }
+
+    /** If this fails, data that an earlier release stored will not open: keep reading the old form, under its version. */
+    @Test
+    void formatsAreTheReleasedOnes() throws IOException {
+        Set<String> lines = new TreeSet<>();
+        Stream.concat(STORED.stream(), SENT.stream()).forEach(type -> describe(type, lines));
+        Files.write(Path.of("target/formats.txt"), lines);
+        assertThat(lines).containsAll(Files.readAllLines(Path.of("src/test/resources/formats.txt")));
+    }
+
+    /** Keys are bound to these bytes, and accounts placed by these hashes, for as long as the ledger lasts. */
+    @Test
+    void encodingsAndHashesAreTheReleasedOnes() {
+        assertThat(HexFormat.of().formatHex(Codec.of(Order.class).encode(new Order.Payment("a", "b", 100, 3, "USD",
+                Metadata.NONE)))).isEqualTo("01" + "0261" + "0262" + "c801" + "06" + "06555344" + "00");
+        assertThat(KeyHash.of(Hashes.sha256(), "abc").digest())
+                .isEqualTo(new Digest(0xba7816bf8f01cfeaL, 0x414140de5dae2223L));
+        assertThat(SlotMap.slotOf("alice")).isEqualTo(721);
+    }
+
+    private static <T> boolean survives(Class<T> type, byte[] bytes) {
+        Codec<T> codec = Codec.of(type);
+        try {
+            byte[] canonical = codec.encode(codec.read(new Decoder(bytes)));
+            assertThat(codec.encode(codec.decode(canonical))).isEqualTo(canonical);
+            return true;
+        } catch (MalformedException e) {
+            return false;
+        }
+    }
+
+    private static String describe(Type type, Set<String> lines) {
+        if (type instanceof ParameterizedType list)
+            return "[" + describe(list.getActualTypeArguments()[0], lines) + "]";
+        Class<?> raw = (Class<?>) type;
+        String name = raw.getTypeName().replaceAll(".*\\.", "");
+        if (raw.isEnum()) {
+            for (Object constant : raw.getEnumConstants()) {
+                lines.add(name + " " + ((Enum<?>) constant).ordinal() + " = " + constant);
+            }
+        } else if (raw.isSealed()) {
+            for (Class<?> member : raw.getPermittedSubclasses()) {
+                lines.add(name + " " + member.getAnnotation(Tag.class).value() + " = " + describe(member, lines));
+            }
+        } else if (raw.isRecord()) {
+            lines.add(name + Stream.of(raw.getRecordComponents())
+                    .map(part -> (part.isAnnotationPresent(Fixed.class) ? "fixed " : "")
+                            + describe(part.getGenericType(), lines)
+                            + (part.getAnnotatedType().isAnnotationPresent(Nullable.class) ? "? " : " ")
+                            + part.getName())
+                    .collect(Collectors.joining(", ", "(", ")")));
+        }
+        return name;
+    }
+}

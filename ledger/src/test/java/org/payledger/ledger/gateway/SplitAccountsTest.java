@@ -1,0 +1,91 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+
+final class SplitAccountsTest extends LedgerScript {
+    private final String shop = merchant(0);
+    private final List<String> customers = IntStream.range(0, 4).mapToObj(shard -> customer(shard, 1000)).toList();
+
+    @Test
+    void racingPayoutsTakeExactlyTheWholeBalance() {
+        customers.forEach(customer -> applied(payment(customer, shop, 250, 0)));
+        assertThat(account(shop).subAccounts()).hasSize(4);
+        List<Outcome<Recorded>> outcomes = world.await(Futures.all(IntStream.range(0, 300).boxed().toList(),
+                i -> world.newGateway().submit("payout-" + i, transfer(shop, "funding:USD", 10))));
+        assertThat(outcomes).filteredOn(Outcome.Applied.class::isInstance).hasSize(100);
+        assertThat(balance(shop)).isZero();
+    }
+
+    @Test
+    void aPayoutIsNotRefusedWhileAPartCannotBeRead() {
+        customers.forEach(customer -> applied(payment(customer, shop, 250, 0)));
+        world.setReachable(3, false);
+        assertThatThrownBy(() -> submit(keyOn(0), transfer(shop, "funding:USD", 1000))).isInstanceOf(Unavailable.class);
+        world.setReachable(3, true);
+        assertThat(submit(keyOn(0), transfer(shop, "funding:USD", 1000))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    @Test
+    void racingRefundsAfterAPayoutBecomeDebtThatIsRepaidFirst() {
+        List<Recorded> paid = IntStream.range(0, 100).mapToObj(i -> applied(payment(customers.get(i % 4), shop, 10, 0)))
+                .toList();
+        applied(transfer(shop, "funding:USD", 1000));
+        world.await(Futures.all(paid,
+                each -> world.newGateway().notify(each.id(), new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 10))));
+        sweepAfter(0);
+        assertThat(List.of(balance(shop), balance("owed:" + shop))).containsExactly(0L, -1000L);
+        customers.forEach(customer -> applied(payment(customer, shop, 300, 0)));
+        assertThat(reason(submit(transfer(shop, "funding:USD", 201)))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        applied(transfer(shop, "funding:USD", 200));
+        assertThat(List.of(balance(shop), balance("owed:" + shop))).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void aQuietAccountIsReadFromItsHomeAloneUntilItIsUsedAgain() {
+        Recorded paid = applied(payment(customers.get(3), shop, 250, 0));
+        sweepAfter(LedgerRules.defaults(1).idleMicros());
+        world.setReachable(3, false);
+        assertThat(balance(shop)).isEqualTo(250);
+        world.setReachable(3, true);
+        notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 50);
+        assertThat(balance(shop)).isEqualTo(200);
+    }
+
+    @Test
+    void sumsAreExactBeyond64Bits() {
+        world.await(Futures.all(IntStream.range(0, 5000).boxed().toList(),
+                i -> gateway.submit("top-up-" + i, transfer("funding:USD", shop, Checks.MAX_AMOUNT))));
+        BigInteger sum = BigInteger.valueOf(Checks.MAX_AMOUNT).multiply(BigInteger.valueOf(5000));
+        assertThat(account(shop).balance()).isEqualTo(sum);
+        assertThat(world.await(gateway.statement(shop, null, null, null, 1)).orElseThrow().closing()).isEqualTo(sum);
+    }
+
+    @Test
+    void everyPastBalanceAndPageIsExact() {
+        List<Recorded> paid = IntStream.range(0, 300).mapToObj(i -> applied(payment(customers.get(i % 3), shop, 2, 0)))
+                .toList();
+        for (int i = 0; i < paid.size(); i++) {
+            assertThat(world.await(gateway.balanceAt(shop, paid.get(i).time())).orElseThrow().balance())
+                    .isEqualTo(2 * (i + 1));
+            assertThat(world.await(gateway.statement(shop, paid.get(i).time(), null, null, 70)).orElseThrow().page()
+                    .data())
+                    .isEqualTo(paid.subList(i + 1, Math.min(i + 71, paid.size())));
+        }
+        assertThatThrownBy(() -> world.await(gateway.balanceAt(shop, paid.getLast().time() + DAY)))
+                .isInstanceOf(Invalid.class);
+        assertThatThrownBy(() -> world.await(gateway.statement(shop, null, null, "AAAA", 1)))
+                .isInstanceOf(Invalid.class);
+    }
+}
