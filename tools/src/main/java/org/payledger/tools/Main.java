@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.bench.BenchCommand;
+import org.payledger.tools.chaos.ChaosCommand;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cluster.ClusterCommand;
 import org.payledger.tools.cluster.InitCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
         ExportCommand.class,
         KeysCommand.class,
         BenchCommand.class,
+        ChaosCommand.class,
         HelpCommand.class,
         ReconcileCommand.class,
         ProcessorCommand.class,

@@ -56,7 +56,7 @@ final class PaymentCheck {
     }
 
     private void apply(Terms terms, PaymentState state, Commit commit) {
-        if (commit.cause() instanceof Refund refund) {
+        if (commit.cause() instanceof Refund refund && !commit.transaction().entries().isEmpty()) {
             findings.expect(NO_OVERDRAFT, refund.amount() <= terms.amount() - state.returned(terms),
                     () -> "refunded beyond the payment " + terms + ", which was " + state + ": " + commit);
         }
@@ -77,9 +77,16 @@ final class PaymentCheck {
         boolean right = switch (exchange.reply().status()) {
             case 200 -> payment != null && !exchange.window().before(payment.made());
             case 202 -> notify.paymentKey() != null && (payment == null || !payment.made().before(exchange.window()));
-            default -> notify.paymentKey() == null && payment == null;
+            default -> payment == null
+                    && (notify.paymentKey() == null || couldBeDecided(notify.paymentKey(), exchange.window()));
         };
         findings.expect(ANSWERS, right, () -> exchange + " for " + payment);
+    }
+
+    /** Once a key has a result that is no payment, it can never name one. */
+    private boolean couldBeDecided(String key, Window window) {
+        Outcome outcome = outcomes.ofKey(key);
+        return outcome != null && !window.before(outcome.window());
     }
 
     /** A refused key shows its refusal, once that has been acknowledged. */

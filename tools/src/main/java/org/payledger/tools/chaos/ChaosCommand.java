@@ -1,0 +1,134 @@
+package org.payledger.tools.chaos;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.fault.Fault;
+import org.payledger.tools.chaos.fault.Nemesis;
+import org.payledger.tools.chaos.fault.Testbed;
+import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.Population;
+import org.payledger.tools.chaos.load.Recorder;
+import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.load.LoadSettings;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code chaos} command. */
+@Command(name = "chaos", showDefaultValues = true, sortOptions = false, description = {
+        "Check every promise under faults. Exits with 1 if one is broken.",
+        "Starts a cluster of its own and hurts it, or with --against only loads and checks one that you hurt."})
+public final class ChaosCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--out", paramLabel = "D", description = "A new directory for the cluster, the report and the timeline. Default: a temporary one")
+    private @Nullable Path out;
+
+    @Option(names = "--seconds", description = "Go on for at least this long, and until each fault has happened.")
+    private int seconds = 60;
+
+    @Option(names = "--faults", split = ",", paramLabel = "FAULT", description = "Any of ${COMPLETION-CANDIDATES}. Default: all but retry-storm")
+    private @Nullable List<Fault> faults;
+
+    @Option(names = "--seed", description = "Decides the faults and the traffic, but not how they interleave. Default: random", showDefaultValue = Visibility.NEVER)
+    private long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
+
+    @Option(names = "--rate", description = "Payments a second in the standard mix.")
+    private int rate = 1000;
+
+    @Option(names = "--races", description = "Races a second on a few nearly empty accounts.")
+    private int races = 150;
+
+    @Option(names = "--customers", description = "Customers in the standard mix. There is a merchant for every 25.")
+    private int customers = 10_000;
+
+    @Option(names = "--timeout-ms", description = "How long a client waits before it tries again.")
+    private int timeoutMillis = 2000;
+
+    @Option(names = "--nodes", description = "Nodes in its own cluster.")
+    private int nodes = 3;
+
+    @Option(names = "--shards", description = "Shards in its own cluster.")
+    private int shards = 4;
+
+    @Option(names = "--port", description = "The first of the loopback ports that it uses, 55 for three nodes. Default: free ones")
+    private @Nullable Integer port;
+
+    @Option(names = "--default-settings", description = "Do not make its nodes checkpoint and retire sub-accounts unusually often.")
+    private boolean defaultSettings;
+
+    @Option(names = "--against", paramLabel = "FILE", description = "The cluster.json of a new, disposable cluster.")
+    private @Nullable Path against;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (rate < 1 || customers < 1 || timeoutMillis < 1 || races < 0)
+            throw new CommandFailure("--rate, --customers and --timeout-ms must be positive, and --races not negative");
+        if (against == null && nodes < 3)
+            throw new CommandFailure("--nodes must be at least 3, or no fault is survivable");
+        if (against != null && faults != null)
+            throw new CommandFailure("with --against, the faults are yours to cause");
+        Path directory = newDirectory();
+        spec.commandLine().getOut().printf("seed %d%n", seed);
+        return (against == null ? onOwnCluster(directory) : onGivenCluster(against, directory)) ? 0 : 1;
+    }
+
+    private boolean onOwnCluster(Path directory) throws IOException, InterruptedException {
+        List<Fault> chosen = faults != null
+                ? faults
+                : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM).toList();
+        try (var bed = new Testbed(directory.resolve("cluster"), nodes, shards,
+                port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
+            if (!defaultSettings) bed.hurry();
+            bed.start(chosen);
+            LocalCluster cluster = bed.cluster();
+            boolean passed = run(LoadSettings.of(bed.clientUrls(), cluster.apiKey()), cluster.webhookSecret(),
+                    directory,
+                    clients -> trial -> trial.inflict(new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff),
+                            chosen, Duration.ofSeconds(seconds)));
+            if (passed) bed.discardData();
+            return passed;
+        }
+    }
+
+    private boolean onGivenCluster(Path file, Path directory) throws IOException, InterruptedException {
+        ClusterOptions cluster = CommandLine.populateCommand(new ClusterOptions(), "--cluster=" + file);
+        LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null));
+        return run(settings, cluster.webhookSecret(), directory, _ -> _ -> Thread.sleep(Duration.ofSeconds(seconds)));
+    }
+
+    private boolean run(LoadSettings cluster, String webhookSecret, Path directory,
+            Function<Clients, Trial.Ordeal> ordeal) throws IOException, InterruptedException {
+        var recorder = new Recorder();
+        LoadSettings settings = cluster.withConnections(128, 4).withTimeout(Duration.ofMillis(timeoutMillis));
+        var people = new Population(customers, Math.ceilDiv(customers, 25));
+        try (var health = new Health(cluster);
+                var clients = new Clients(settings, webhookSecret, people, rate, seed, recorder)) {
+            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal.apply(clients), races,
+                    directory);
+        }
+    }
+
+    private Path newDirectory() throws IOException {
+        if (out == null) return Files.createTempDirectory("payledger-chaos");
+        try (Stream<Path> contents = Files.list(Files.createDirectories(out))) {
+            if (contents.findAny().isPresent()) throw new CommandFailure(out + " is not empty");
+        }
+        return out;
+    }
+}

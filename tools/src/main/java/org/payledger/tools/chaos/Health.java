@@ -1,0 +1,57 @@
+package org.payledger.tools.chaos;
+
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.load.LoadClient;
+import org.payledger.tools.load.LoadSettings;
+import org.payledger.tools.load.Request;
+import org.payledger.tools.load.Response;
+import tools.jackson.databind.JsonNode;
+
+/** What the nodes say of themselves. */
+final class Health implements AutoCloseable {
+    private final EventLoopGroup loops = LoadClient.newLoops(1);
+    private final LoadClient client;
+    private final int nodes;
+
+    Health(LoadSettings settings) {
+        client = new LoadClient(loops.next(), settings);
+        nodes = settings.urls().size();
+    }
+
+    /** Waits until every node says that it has caught up and can serve. */
+    void await(Duration patience) throws InterruptedException, TimeoutException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (true) {
+            List<Response> answers = IntStream.range(0, nodes).mapToObj(node -> get(node, "/health")).toList();
+            if (answers.stream().allMatch(answer -> answer.status() == 200)) return;
+            if (System.nanoTime() - deadline > 0) throw new TimeoutException("not every node is healthy: " + answers);
+            Thread.sleep(100);
+        }
+    }
+
+    /** What the ledger's own audit has found, on any node. */
+    List<String> auditFindings() {
+        return IntStream.range(0, nodes).mapToObj(node -> get(node, "/v1/status"))
+                .filter(answer -> answer.status() == 200)
+                .flatMap(answer -> Views.JSON.readTree(answer.body()).at("/audit/findings").valueStream())
+                .map(JsonNode::toString).distinct().toList();
+    }
+
+    private Response get(int node, String path) {
+        var answer = new CompletableFuture<Response>();
+        client.sendTo(node, Request.get(path), answer::complete);
+        return answer.join();
+    }
+
+    @Override
+    public void close() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+}

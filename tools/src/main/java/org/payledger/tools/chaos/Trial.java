@@ -1,0 +1,130 @@
+package org.payledger.tools.chaos;
+
+import static org.payledger.tools.chaos.check.Promise.RECOVERY;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import org.payledger.tools.chaos.Timeline.Episode;
+import org.payledger.tools.chaos.check.Checker;
+import org.payledger.tools.chaos.check.Findings;
+import org.payledger.tools.chaos.fault.Fault;
+import org.payledger.tools.chaos.fault.Nemesis;
+import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.chaos.history.Views.Transaction;
+import org.payledger.tools.chaos.history.Window;
+import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.Recorder;
+import org.payledger.tools.cli.CommandFailure;
+
+/** One run: traffic with faults, then the settling of every unknown, then the checks. */
+final class Trial {
+    /** How long the cluster may take to recover from a fault, and to answer everything after the last. */
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+    private static final Duration WARM_UP = Duration.ofSeconds(5);
+
+    /** What happens while the traffic runs. */
+    interface Ordeal {
+        void run(Trial trial) throws IOException, InterruptedException, TimeoutException;
+    }
+
+    private final Clients clients;
+    private final Recorder recorder;
+    private final Health health;
+    private final PrintWriter out;
+    private final Findings findings = new Findings();
+    private final List<Episode> episodes = new ArrayList<>();
+
+    Trial(Clients clients, Recorder recorder, Health health, PrintWriter out) {
+        this.clients = clients;
+        this.recorder = recorder;
+        this.health = health;
+        this.out = out;
+    }
+
+    /** Returns whether every promise held. The report and the timeline go into the directory, and so does a failed history. */
+    boolean run(Ordeal ordeal, int racesPerSecond, Path directory) throws IOException, InterruptedException {
+        List<List<Transaction>> feed = List.of();
+        long start = 0;
+        long end = 0;
+        try {
+            health.await(PATIENCE);
+            if (!clients.ledgerIsNew(PATIENCE))
+                throw new CommandFailure("the ledger holds transactions; give a new, disposable cluster");
+            say("opening accounts");
+            clients.openAccounts(PATIENCE);
+            start = recorder.now();
+            clients.start(racesPerSecond);
+            say("traffic is running");
+            Thread.sleep(WARM_UP);
+            ordeal.run(this);
+            end = recorder.now();
+            say("settling unknown outcomes");
+            clients.settle(PATIENCE);
+            health.await(PATIENCE);
+            say("replaying every key and reading everything back");
+            feed = clients.readBack(PATIENCE);
+            List<String> audit = health.auditFindings();
+            findings.expect(RECOVERY, audit.isEmpty(), () -> "the ledger's own audit found " + audit);
+        } catch (TimeoutException e) {
+            findings.fail(RECOVERY,
+                    "gave up waiting: " + e.getMessage() + "; the last unknown was " + clients.lastUnknown());
+        }
+        clients.close();
+        var history = new History(recorder.exchanges(), recorder.listings(), feed);
+        say("checking " + history.exchanges().size() + " requests and " + feed.stream().mapToInt(List::size).sum()
+                + " transactions");
+        Checker.check(history, findings);
+        return report(history,
+                new Timeline(history.exchanges(), new Window(start, end == 0 ? recorder.now() : end), episodes),
+                directory);
+    }
+
+    /** Inflicts the faults in random order, each once before any twice, until the time is up and each has had its turn. */
+    void inflict(Nemesis nemesis, List<Fault> faults, Duration duration)
+            throws IOException, InterruptedException, TimeoutException {
+        long deadline = recorder.now() + duration.toNanos();
+        List<Fault> round = new ArrayList<>(faults);
+        for (int turn = 0; turn < round.size() || recorder.now() < deadline; turn++) {
+            if (turn % round.size() == 0) Collections.shuffle(round, nemesis.random());
+            Fault fault = round.get(turn % round.size());
+            long start = recorder.now();
+            say(fault.toString());
+            Nemesis.Done done = nemesis.inflict(fault);
+            var window = new Window(start, recorder.now());
+            String name = fault + (done.victim() < 0 ? "" : " " + done.victim())
+                    + (done.detail().isEmpty() ? "" : ": " + done.detail());
+            try {
+                Thread.sleep(500);
+                List<Integer> stopped = nemesis.reviveStopped();
+                findings.expect(RECOVERY, stopped.isEmpty(), () -> "nodes " + stopped + " exited during " + name);
+                // Another fault on top could take a second replica's data, which no promise covers.
+                health.await(PATIENCE);
+            } finally {
+                episodes.add(new Episode(name, done.victim(), window, recorder.now()));
+            }
+            Thread.sleep(fault == Fault.RETRY_STORM ? 30_000 : nemesis.random().nextInt(1500));
+        }
+    }
+
+    private boolean report(History history, Timeline timeline, Path directory) throws IOException {
+        boolean passed = findings.broken().isEmpty();
+        String report = timeline.table() + "\n" + findings
+                + (passed ? "Every promise held." : "FAILED: " + findings.broken()) + "\n";
+        Files.writeString(directory.resolve("report.txt"), report);
+        Files.writeString(directory.resolve("timeline.svg"), timeline.svg());
+        if (!passed) history.save(directory);
+        out.printf("%n%sSee %s%n", report, directory);
+        return passed;
+    }
+
+    private void say(String what) {
+        out.printf("%7.1f s  %s%n", recorder.now() / 1e9, what);
+    }
+}

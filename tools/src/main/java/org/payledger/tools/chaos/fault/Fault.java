@@ -1,0 +1,56 @@
+package org.payledger.tools.chaos.fault;
+
+import java.util.Locale;
+
+/** The kinds of fault. Each ends by itself, and none takes more than one node's data at a time. */
+public enum Fault {
+    KILL,
+    KILL_ALL,
+    PAUSE,
+    /** One node cannot reach the others, nor they it. Clients still reach every node. */
+    PARTITION,
+    /** One node is deaf or mute to the others. */
+    ONE_WAY,
+    /** Two nodes cannot reach each other, but the rest reach both. */
+    BRIDGE,
+    /** Connections from clients and between nodes end in the middle of messages. */
+    CUT_REQUESTS,
+    SLOW_DISK,
+    STUCK_DISK,
+    FAILING_DISK,
+    FULL_DISK,
+    /** One node's clock is a year ahead or behind. */
+    CLOCK_JUMP,
+    EMPTY_DISK,
+    OLD_DISK,
+    DAMAGED_DISK,
+    /** A node comes back with an empty disk while the only other running node is behind. */
+    EMPTY_DISK_BEHIND,
+    /** Likewise, with an older copy of its disk. */
+    OLD_DISK_BEHIND,
+    /** A shard is added, and a node is killed while slots move to it. */
+    ADD_SHARD,
+    /** A node is added and then drained, and another is killed while replicas move each way. */
+    ADD_NODE,
+    /** Clients are cut off for 30 s, and then retry everything at once. Not among the defaults. */
+    RETRY_STORM;
+
+    boolean needsMachine() {
+        return switch (this) {
+            case SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP -> true;
+            default -> false;
+        };
+    }
+
+    boolean needsProxies() {
+        return switch (this) {
+            case PARTITION, ONE_WAY, BRIDGE, CUT_REQUESTS, EMPTY_DISK_BEHIND, OLD_DISK_BEHIND -> true;
+            default -> false;
+        };
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,206 @@
+package org.payledger.tools.chaos.fault;
+
+import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECONDS;
+import static org.payledger.tools.chaos.fault.Machine.Setting.DISK_FULL;
+import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_DELAY_MILLIS;
+import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_FAILS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Carries out one fault at a time, from its start to its end, after which every node is running again. The seed decides
+ * victims and lengths.
+ *
+ * @param cutOffClients starts and ends the clients' outage
+ */
+public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cutOffClients) {
+    private static final Duration STORM = Duration.ofSeconds(30);
+    private static final long YEAR_SECONDS = Duration.ofDays(365).toSeconds();
+    /** Long enough for a node to start, and for a wrong election and some writes after it. */
+    private static final Duration TEMPTATION = Duration.ofSeconds(6);
+
+    /** What was done, and to which node; -1 if to none or all. */
+    public record Done(int victim, String detail) {}
+
+    public Done inflict(Fault fault) throws IOException, InterruptedException, TimeoutException {
+        int victim = pick(bed.nodes());
+        String detail = switch (fault) {
+            case KILL -> restart(List.of(victim), () -> "");
+            case KILL_ALL -> restart(bed.nodes(), () -> "");
+            case PAUSE -> pause(victim);
+            case PARTITION -> partition(victim, bed.others(victim), true, true);
+            case ONE_WAY -> {
+                boolean mute = random.nextBoolean();
+                yield (mute ? "mute, " : "deaf, ") + partition(victim, bed.others(victim), mute, !mute);
+            }
+            case BRIDGE -> partition(victim, List.of(pick(bed.others(victim))), true, true);
+            case CUT_REQUESTS -> cutRequests();
+            case SLOW_DISK -> bend(victim, SYNC_DELAY_MILLIS, random.nextLong(20, 300));
+            case STUCK_DISK -> bend(victim, SYNC_DELAY_MILLIS, Long.MAX_VALUE);
+            case FAILING_DISK -> bend(victim, SYNC_FAILS, 1);
+            case FULL_DISK -> bend(victim, DISK_FULL, 1);
+            case CLOCK_JUMP -> bend(victim, CLOCK_OFFSET_SECONDS, random.nextBoolean() ? YEAR_SECONDS : -YEAR_SECONDS);
+            case EMPTY_DISK -> restart(List.of(victim), emptying(victim));
+            case OLD_DISK -> restart(List.of(victim), ageing(victim));
+            case DAMAGED_DISK -> {
+                RandomGenerator own = new SplittableRandom(random.nextLong());
+                yield restart(List.of(victim), () -> bed.data(victim).damage(own));
+            }
+            case EMPTY_DISK_BEHIND -> forgetBesideLaggard(victim, emptying(victim));
+            case OLD_DISK_BEHIND -> forgetBesideLaggard(victim, ageing(victim));
+            case ADD_SHARD -> crashDuring(victim, "shards", Integer.toString(bed.oneMoreShard()));
+            case ADD_NODE -> addAndDrain(victim);
+            case RETRY_STORM -> storm();
+        };
+        return new Done(List.of(Fault.KILL_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault) ? -1 : victim,
+                detail.strip());
+    }
+
+    /** The nodes whose processes have ended, though no fault ended them. It starts them again. */
+    public List<Integer> reviveStopped() throws IOException {
+        List<Integer> stopped = bed.nodes().stream().filter(node -> !bed.running(node)).toList();
+        for (int node : stopped)
+            bed.start(node);
+        return stopped;
+    }
+
+    /** Changes a dead node's disk, and says how. */
+    private interface Tampering {
+        String apply() throws IOException;
+    }
+
+    private Tampering emptying(int node) {
+        return () -> {
+            bed.data(node).empty();
+            return "";
+        };
+    }
+
+    private Tampering ageing(int node) throws IOException, InterruptedException {
+        bed.setPaused(node, true);
+        Thread.sleep(100); // A signal does not stop a thread that is in a system call.
+        bed.data(node).saveCopy();
+        bed.setPaused(node, false);
+        linger();
+        return () -> {
+            bed.data(node).restoreCopy();
+            return "";
+        };
+    }
+
+    private String restart(List<Integer> nodes, Tampering tampering) throws IOException, InterruptedException {
+        bed.kill(nodes);
+        String detail = tampering.apply() + perhapsReboot(nodes);
+        linger();
+        for (int node : nodes)
+            bed.start(node);
+        return detail;
+    }
+
+    /** The victim and the laggard must not form a quorum: what the rest acknowledged meanwhile would be lost. */
+    private String forgetBesideLaggard(int victim, Tampering tampering) throws IOException, InterruptedException {
+        int laggard = pick(bed.others(victim));
+        block(laggard, bed.others(laggard), true, true);
+        Thread.sleep(2000);
+        bed.kill(bed.others(laggard));
+        String detail = "node " + laggard + " is behind" + tampering.apply() + perhapsReboot(List.of(victim));
+        bed.heal(true);
+        bed.start(victim);
+        Thread.sleep(TEMPTATION);
+        for (int node : bed.others(laggard)) {
+            if (node != victim) bed.start(node);
+        }
+        return detail;
+    }
+
+    private String addAndDrain(int victim) throws IOException, InterruptedException, TimeoutException {
+        int added = bed.addNode();
+        Thread.sleep(1500); // About the time that a node takes to start.
+        crashDuring(victim, "wait");
+        linger();
+        crashDuring(victim, "drain", Integer.toString(added));
+        bed.cluster().stop(added);
+        return "node " + added + " came and went";
+    }
+
+    private String crashDuring(int victim, String... command)
+            throws IOException, InterruptedException, TimeoutException {
+        Future<?> change = bed.administer(command);
+        Thread.sleep(random.nextInt(2000));
+        restart(List.of(victim), () -> "");
+        Testbed.finish(change);
+        return "";
+    }
+
+    private String perhapsReboot(List<Integer> nodes) throws IOException {
+        if (random.nextBoolean()) return "";
+        for (int node : nodes)
+            bed.reboot(node);
+        return " with a reboot";
+    }
+
+    private String pause(int node) throws IOException, InterruptedException {
+        bed.setPaused(node, true);
+        try {
+            linger();
+        } finally {
+            bed.setPaused(node, false);
+        }
+        return "";
+    }
+
+    private String partition(int node, List<Integer> others, boolean mute, boolean deaf) throws InterruptedException {
+        block(node, others, mute, deaf);
+        linger();
+        boolean loseBytes = random.nextBoolean();
+        bed.heal(loseBytes);
+        return "from " + others + (loseBytes ? ", bytes lost" : ", bytes late");
+    }
+
+    private void block(int node, List<Integer> others, boolean mute, boolean deaf) {
+        for (int other : others) {
+            if (mute) bed.block(node, other);
+            if (deaf) bed.block(other, node);
+        }
+    }
+
+    private String cutRequests() throws InterruptedException {
+        bed.setCutShare(0.01);
+        linger();
+        bed.setCutShare(0);
+        return "";
+    }
+
+    private String bend(int node, Machine.Setting setting, long value) throws IOException, InterruptedException {
+        bed.machine(node).set(setting, value);
+        linger();
+        bed.machine(node).set(setting, 0);
+        return switch (setting) {
+            case CLOCK_OFFSET_SECONDS -> value > 0 ? "a year ahead" : "a year behind";
+            default -> value == 1 || value == Long.MAX_VALUE ? "" : value + " ms a sync";
+        };
+    }
+
+    private String storm() throws InterruptedException {
+        cutOffClients.accept(true);
+        Thread.sleep(STORM);
+        cutOffClients.accept(false);
+        return "";
+    }
+
+    /** From shorter than an election to several times as long. */
+    private void linger() throws InterruptedException {
+        Thread.sleep(random.nextInt(4) == 0 ? random.nextInt(50, 600) : random.nextInt(1500, 4000));
+    }
+
+    private int pick(List<Integer> nodes) {
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+}

@@ -1,0 +1,221 @@
+package org.payledger.tools.chaos.fault;
+
+import static org.payledger.tools.chaos.history.Views.JSON;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cluster.ClusterCommand;
+import org.payledger.tools.cluster.LocalCluster;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A local cluster with a proxy on every path and a bendable machine under every node, as far as the chosen faults need
+ * them. The proxies take the ports after the cluster's own.
+ */
+public final class Testbed implements AutoCloseable {
+    private static final int SPARE_PORTS = 40;
+    private static final long CHANGE_SECONDS = 120;
+
+    private record Route(int from, int to) {}
+
+    private final LocalCluster cluster;
+    private final Path directory;
+    private final Map<Route, Proxy> peers = new HashMap<>();
+    private final List<Proxy> fronts = new ArrayList<>();
+    private final List<Machine> machines = new ArrayList<>();
+
+    private int shards;
+    private int lastNode;
+    private int lastPort;
+
+    /** The number of ports that a testbed may use. */
+    public static int ports(int nodes) {
+        return nodes * (nodes + 2) + SPARE_PORTS;
+    }
+
+    public Testbed(Path directory, int nodes, int shards, int port) throws IOException {
+        this.directory = directory;
+        this.shards = shards;
+        lastNode = nodes - 1;
+        lastPort = port + 2 * nodes - 1;
+        cluster = LocalCluster.create(directory, nodes, shards, port);
+    }
+
+    /** Makes rare events common: checkpoints, and so catching up by file transfer, and the retiring of sub-accounts. */
+    public void hurry() throws IOException {
+        for (int node : nodes()) {
+            cluster.directory(node).editConfig(json -> json.withObjectProperty("tuning").put("checkpoint_log_mb", 1));
+            Path file = cluster.directory(node).firstMap();
+            JsonNode map = JSON.readTree(file);
+            map.withObjectProperty("rules").put("idle_micros", 1_000_000);
+            JSON.writeValue(file, map);
+        }
+    }
+
+    /** Prepares for these faults, and starts every node. */
+    public void start(Collection<Fault> faults) throws IOException, InterruptedException {
+        if (faults.stream().anyMatch(Fault::needsProxies)) interpose();
+        if (faults.stream().anyMatch(Fault::needsMachine)) {
+            Path library = Machine.compileLibrary(directory);
+            for (int node : nodes())
+                machines.add(Machine.create(library, directory.resolve("machine-" + node)));
+        }
+
+        for (int node : nodes())
+            start(node);
+    }
+
+    private void interpose() throws IOException {
+
+        for (int from : nodes()) {
+            fronts.add(new Proxy(++lastPort, cluster.urls().get(from).getPort()));
+            Map<String, String> overrides = new HashMap<>();
+            for (int to : others(from)) {
+                var proxy = new Proxy(++lastPort, cluster.peerAddress(to).port());
+                peers.put(new Route(from, to), proxy);
+                overrides.put(Integer.toString(to), "127.0.0.1:" + proxy.port());
+            }
+            cluster.directory(from).editConfig(json -> json.putPOJO("peer_overrides", overrides));
+        }
+    }
+
+    public LocalCluster cluster() {
+        return cluster;
+    }
+
+    /** Where clients must call for their requests to be cut. */
+    public List<URI> clientUrls() {
+        return fronts.isEmpty()
+                ? cluster.urls()
+                : fronts.stream().map(front -> URI.create("http://127.0.0.1:" + front.port())).toList();
+    }
+
+    List<Integer> nodes() {
+        return IntStream.range(0, cluster.urls().size()).boxed().toList();
+    }
+
+    List<Integer> others(int node) {
+        return nodes().stream().filter(other -> other != node).toList();
+    }
+
+    void start(int node) throws IOException {
+        cluster.start(node, machines.isEmpty() ? Map.of() : machines.get(node).environment());
+    }
+
+    int oneMoreShard() {
+        return ++shards;
+    }
+
+    /** Adds and starts a node that has no proxies and no clients, and returns its number. */
+    int addNode() throws IOException, InterruptedException, TimeoutException {
+        finish(administer("add", "127.0.0.1:" + (lastPort + 1)));
+        lastPort += 2;
+        cluster.start(++lastNode);
+        return lastNode;
+    }
+
+    /** Starts {@code payledger cluster} with these arguments. */
+    Future<?> administer(String... arguments) {
+        String[] line = Stream.concat(Stream.of(arguments), Stream.of("--dir", directory.toString()))
+                .toArray(String[]::new);
+        return CompletableFuture.runAsync(() -> {
+            int exitCode = new CommandLine(new ClusterCommand()).setOut(new PrintWriter(Writer.nullWriter()))
+                    .execute(line);
+            if (exitCode != 0) throw new IllegalStateException("cluster " + String.join(" ", arguments) + " failed");
+        }, Thread::startVirtualThread);
+    }
+
+    static void finish(Future<?> change) throws InterruptedException, TimeoutException {
+        try {
+            change.get(CHANGE_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw new TimeoutException("a change to the cluster did not finish: " + e);
+        }
+    }
+
+    void kill(List<Integer> nodes) throws InterruptedException {
+        nodes.forEach(node -> cluster.process(node).destroyForcibly());
+        for (int node : nodes)
+            cluster.process(node).waitFor();
+    }
+
+    /** Drops what a dead node kept in memory outside its process, as a reboot would. */
+    void reboot(int node) throws IOException {
+        Disk.deleteTree(cluster.witnessDirectory(node));
+    }
+
+    boolean running(int node) {
+        return cluster.process(node).isAlive();
+    }
+
+    void setPaused(int node, boolean paused) throws IOException, InterruptedException {
+        new ProcessBuilder("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + cluster.process(node).pid())
+                .inheritIO().start().waitFor();
+    }
+
+    /** Blocks all that one node sends to another, whichever of them dialled. */
+    void block(int from, int to) {
+        peers.forEach((route, proxy) -> {
+            if (route.equals(new Route(from, to))) proxy.toTarget().setBlocked(true);
+            if (route.equals(new Route(to, from))) proxy.fromTarget().setBlocked(true);
+        });
+    }
+
+    /** Ends every block. What was sent meanwhile is lost with its connection, or else arrives late. */
+    void heal(boolean loseBytes) {
+        peers.values().forEach(proxy -> proxy.heal(loseBytes));
+    }
+
+    void setCutShare(double share) {
+        proxies().forEach(proxy -> proxy.setCutShare(share));
+    }
+
+    Machine machine(int node) {
+        return machines.get(node);
+    }
+
+    DataDirectory data(int node) {
+        return new DataDirectory(directory.resolve("node-" + node).resolve("data"));
+    }
+
+    /** Kills the nodes and frees their disks. Their logs stay. */
+    public void discardData() throws IOException {
+        for (int node : cluster.started())
+            cluster.kill(node);
+        for (int node = 0; node <= lastNode; node++)
+            data(node).empty();
+        Disk.deleteTree(directory.resolve("old-data"));
+    }
+
+    private List<Proxy> proxies() {
+        return Stream.concat(fronts.stream(), peers.values().stream()).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int node : cluster.started())
+            cluster.kill(node);
+        for (int node = 0; node <= lastNode; node++)
+            reboot(node);
+        cluster.close();
+        for (Proxy proxy : proxies())
+            proxy.close();
+    }
+}
