@@ -50,6 +50,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         load.validate();
+        LoadOptions.require(!targetOptions.kills() || (!load.search && load.steps().size() == 1),
+                "--kill-node needs a run of one step");
         try (Target target = targetOptions.open();
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(), load.pipeline),
@@ -58,7 +60,7 @@ public final class BenchCommand implements Callable<Integer> {
             bench.openAccounts();
             if (startAt != null) Thread.sleep(Duration.between(Instant.now(), startAt));
             Integer highest = null;
-            if (load.search) highest = search(bench, load.steps().getFirst(), target);
+            if (load.search) highest = search(bench, load.steps().getFirst());
             else
                 load.steps().forEach(step -> offer(bench, step, target.midway()));
             long checked = bench.checkBalances();
@@ -70,14 +72,14 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private int search(Bench bench, Step first, Target target) {
+    private int search(Bench bench, Step first) {
         return RateSearch.highest(first.rate(),
                 rate -> offer(bench,
                         first.at(rate, reports.isEmpty() ? first.warmUp() : shorter(TRIAL_WARM_UP, first.warmUp()),
                                 shorter(TRIAL, first.measured())),
                         () -> {}),
                 rate -> offer(bench, first.at(rate, shorter(TRIAL_WARM_UP, first.warmUp()), first.measured()),
-                        target.midway()));
+                        () -> {}));
     }
 
     private static Duration shorter(Duration one, Duration other) {

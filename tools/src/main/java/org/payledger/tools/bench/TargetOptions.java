@@ -1,19 +1,65 @@
 package org.payledger.tools.bench;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.load.LoadSettings;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The options that name the cluster to load, or describe the one to start. */
 final class TargetOptions {
+    @Option(names = "--nodes", paramLabel = "N", description = "Nodes of the temporary cluster. Default: 3")
+    private @Nullable Integer nodes;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Its shards. Default: as for `payledger up`.")
+    private @Nullable Integer shards;
+
+    @Option(names = "--port", paramLabel = "P", description = "Its first port. Default: any free ones.")
+    private @Nullable Integer port;
+
+    @Option(names = "--scratch", paramLabel = "DIR", description = "Where its files go while it runs; use a real disk. Default: here.")
+    private @Nullable Path scratch;
+
+    @Option(names = "--kill-node", paramLabel = "I", description = "Kill this node of it (from 0) halfway through.")
+    private @Nullable Integer killed;
+
     @Mixin
     private ClusterOptions named;
 
-    Target open() throws IOException {
+    boolean kills() {
+        return killed != null;
+    }
+
+    Target open() throws IOException, InterruptedException {
+        if (!named.given()) return start(Objects.requireNonNullElse(nodes, 3));
+        LoadOptions.require(nodes == null && shards == null && port == null && scratch == null && killed == null,
+                "--nodes, --shards, --port, --scratch and --kill-node are for a temporary cluster, not a named one");
         return new Target(LoadSettings.of(named.urls(), named.apiKey()).trusting(named.ca().orElse(null)),
                 named.webhookSecret(),
                 List.of(), () -> {}, () -> {});
+    }
+
+    private Target start(int count) throws IOException, InterruptedException {
+        Integer victim = killed;
+        if (victim != null) {
+            LoadOptions.require(count >= 3, "--kill-node needs at least 3 nodes");
+            LoadOptions.within("--kill-node", victim, 0, count - 1);
+        }
+        Path parent = Files.createDirectories(Objects.requireNonNullElse(scratch, Path.of(".")));
+        Path dir = parent
+                .resolve(".payledger-bench-" + ProcessHandle.current().pid() + "-" + System.currentTimeMillis());
+        LocalCluster cluster = LocalCluster.create(dir.toAbsolutePath(), count, shards,
+                Objects.requireNonNullElse(port, 0));
+        cluster.startAll();
+        return new Target(LoadSettings.of(cluster.urls(), cluster.apiKey()), cluster.webhookSecret(),
+                cluster.started().stream().map(node -> cluster.process(node).toHandle()).toList(), () -> {
+                    if (victim != null) cluster.kill(victim);
+                }, cluster::destroy);
     }
 }

@@ -1,0 +1,81 @@
+package org.payledger.tools.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.tools.Main;
+import org.payledger.tools.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+class BenchCommandTest {
+    private static final String SMALL = "--customers 200 --merchants 10 --rate 300 --seconds 2 --warm-up 0 --json";
+
+    @TempDir
+    Path dir;
+
+    private record Run(int exit, String out) {
+        JsonNode json() {
+            return Json.MAPPER.readTree(out);
+        }
+    }
+
+    private static Run bench(Writer err, String options, String... more) {
+        StringWriter out = new StringWriter();
+        String[] arguments = Stream.concat(Stream.of(("bench " + options).split(" ", -1)), Stream.of(more))
+                .toArray(String[]::new);
+        return new Run(Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err)).execute(arguments),
+                out.toString());
+    }
+
+    @Test
+    void checksTheStandardMixOnItsOwnClusterWhileANodeDies() {
+        Run run = bench(new StringWriter(), SMALL + " --kill-node 0 --shards 3 --scratch", dir.toString());
+        assertThat(run.exit()).as(run.out()).isZero();
+        assertThat(run.json().at("/steps/0/latencies").findValuesAsString("request"))
+                .contains("payment", "notification", "customer_read", "merchant_read", "look_up");
+        assertThat(run.json().path("balances_checked").longValue()).isGreaterThan(100);
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void failsWhenMoneyMovesThatItDidNotSend() throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, 2, 0).startAll();
+        try {
+            CompletableFuture<Boolean> opened = new CompletableFuture<>();
+            CompletableFuture<?> stray = opened.thenCompose(_ -> LedgerClient.builder(cluster.urls(), cluster.apiKey())
+                    .build()
+                    .transfer(UUID.randomUUID().toString(), new NewTransfer("funding:USD", "fees:USD", 1, "USD")));
+            Writer interfering = new StringWriter() {
+                @Override
+                public void flush() {
+                    if (toString().contains("accounts opened") && opened.complete(true)) stray.join();
+                }
+            };
+            Run run = bench(interfering, SMALL + " --batch 50 --tagged --dir", cluster.root().toString());
+            assertThat(run.exit()).isOne();
+            assertThat(run.json().path("first_mismatches").valueStream().map(JsonNode::asString)).isNotEmpty()
+                    .allMatch(mismatch -> mismatch.contains("expected fees:USD to hold"));
+        } finally {
+            cluster.destroy();
+        }
+    }
+
+    @Test
+    void namesAnOptionThatIsOutOfRange() {
+        StringWriter err = new StringWriter();
+        assertThat(bench(err, "--batch 1001").exit()).isEqualTo(2);
+        assertThat(err.toString()).contains("--batch must be 1 to 1000");
+    }
+}
