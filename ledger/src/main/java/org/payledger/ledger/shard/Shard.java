@@ -56,6 +56,7 @@ public final class Shard {
     private final KeyedOrders keyed;
     private final AccountReads accounts;
     private final Registers registers;
+    private final Lookahead lookahead;
     private final MessageDigest sha256 = Hashes.sha256();
     private final Encoder replies = new Encoder(1 << 12);
     private @Nullable Cut cut;
@@ -80,6 +81,7 @@ public final class Shard {
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves);
         accounts = new AccountReads(territory, book, history);
         registers = new Registers(store);
+        lookahead = new Lookahead(store);
     }
 
     /** Starts a log entry. The clock moves forward even if the leader's has gone back. */
@@ -94,8 +96,10 @@ public final class Shard {
         if (stamp > header.clock) advanceTo(stamp);
         if (reply) Frames.start(replies);
         while (in.hasMore()) {
-            Reply answer = apply(Frames.COMMANDS.read(in));
-            if (reply) Frames.REPLIES.write(replies, answer);
+            for (Command command : lookahead.next(in)) {
+                Reply answer = apply(command);
+                if (reply) Frames.REPLIES.write(replies, answer);
+            }
         }
         return reply ? Frames.finish(replies, header.clock) : NO_REPLY;
     }

@@ -44,6 +44,12 @@ final class LsmStore implements DurableStore {
     }
 
     @Override
+    public void prefetch(Table table, List<byte[]> keys) {
+        forest.reader.requireOpen();
+        forest.reader.trees[table.ordinal()].prefetch(keys);
+    }
+
+    @Override
     public long lastPosition() {
         return forest.reader.lastPosition();
     }

@@ -26,6 +26,7 @@ final class Memtable extends Counted {
 
     private final Entries entries;
     private final KeyOrder order;
+    private final int[] prefetched = new int[Prefetch.ROWS];
     private final AtomicInteger pins = new AtomicInteger();
     /** Each holds 32 bits of the key's hash, whose highest bits choose its place, above its newest version's address. */
     private volatile long[] slots;
@@ -87,6 +88,32 @@ final class Memtable extends Counted {
         if (address == Entries.NONE) return false;
         entries.point(row, address);
         return true;
+    }
+
+    /**
+     * Loads the slots of some hashes, and the entries that they seem to lead to. Only the writer may call this.
+     *
+     * @return how many hashes lead to none; these are moved to the front
+     */
+    int prefetch(long[] hashes, int count, long lowestKeyPrefix) {
+        if (lowestKeyPrefix > highestPrefix) return count;
+        long[] table = slots;
+        long sum = 0;
+        for (int i = 0; i < count; i++)
+            sum += table[home(table, tag(hashes[i]))];
+        Prefetch.keep(sum);
+        int missing = 0;
+        for (int i = 0; i < count; i++) {
+            int tag = tag(hashes[i]);
+            int at = home(table, tag);
+            while (table[at] != 0 && (int) (table[at] >>> Integer.SIZE) != tag)
+                at = (at + 1) & (table.length - 1);
+            if (table[at] == 0) hashes[missing++] = hashes[i];
+            else
+                prefetched[i - missing] = (int) table[at];
+        }
+        entries.prefetch(prefetched, 0, count - missing);
+        return missing;
     }
 
     private int newest(long hash, byte[] key, int offset, int length, int end) {

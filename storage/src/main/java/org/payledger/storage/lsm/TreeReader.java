@@ -11,6 +11,7 @@ final class TreeReader {
     private final Memtable.@Nullable Mark pinned;
     private final Layers layers;
     private final Row row = new Row();
+    private final long[] hashes = new long[Prefetch.ROWS];
     private @Nullable RunCursor cursor;
 
     private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Layers layers) {
@@ -51,6 +52,25 @@ final class TreeReader {
             if (cursor.find(run, probe)) return cursor;
         }
         return null;
+    }
+
+    /** Loads into the processor's cache what {@link #find} will need of memtables and filters, for the first keys. */
+    void prefetch(List<byte[]> keys) {
+        int count = Math.min(keys.size(), hashes.length);
+        long lowest = Long.MAX_VALUE;
+        for (int i = 0; i < count; i++) {
+            byte[] key = keys.get(i);
+            hashes[i] = Bytes.hash(key, 0, key.length);
+            lowest = Math.min(lowest, Bytes.prefix(key, 0, key.length));
+        }
+        // A key beyond the active memtable's range is about to be written there.
+        count = active.prefetch(hashes, count, Long.MIN_VALUE);
+        for (int i = 0; i < layers.frozen.size(); i++)
+            count = layers.frozen.get(i).prefetch(hashes, count, lowest);
+        if (layers.cache != null) count = layers.cache.prefetch(hashes, count, lowest);
+        for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++) {
+            layers.runs[i].filter.prefetch(hashes, count);
+        }
     }
 
     void scan(byte[] from, RowVisitor visitor) {

@@ -1,0 +1,61 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Decodes commands a few at a time, and tells the store which rows the common ones will read. It changes nothing. */
+final class Lookahead {
+    private static final int COMMANDS = 32;
+
+    private final Store store;
+    private final List<byte[]> claims = new ArrayList<>();
+    private final List<byte[]> results = new ArrayList<>();
+    private final List<byte[]> accounts = new ArrayList<>();
+    private final List<byte[]> states = new ArrayList<>();
+
+    Lookahead(Store store) {
+        this.store = store;
+    }
+
+    List<Command> next(Decoder frame) {
+        List<Command> commands = new ArrayList<>(COMMANDS);
+        while (frame.hasMore() && commands.size() < COMMANDS) commands.add(Frames.COMMANDS.read(frame));
+        commands.forEach(this::note);
+        prefetch(Table.CLAIMS, claims);
+        prefetch(Table.RESULTS, results);
+        prefetch(Table.ACCOUNTS, accounts);
+        prefetch(Table.STATES, states);
+        return commands;
+    }
+
+    private void note(Command command) {
+        if (command instanceof Command.ClaimKey claim) {
+            claims.add(RowKeys.key(claim.key()));
+            note(claim.order());
+        } else if (command instanceof Command.Execute execute) {
+            results.add(RowKeys.result(execute.claimTime(), execute.key().digest()));
+            note(execute.order());
+        } else if (command instanceof Command.Notify notify) {
+            states.add(RowKeys.position(notify.payment().position()));
+        }
+    }
+
+    private void note(@Nullable Order order) {
+        if (order instanceof Order.Payment payment) {
+            accounts.add(RowKeys.account(payment.customer()));
+            accounts.add(RowKeys.account(payment.merchant()));
+        }
+    }
+
+    private void prefetch(Table table, List<byte[]> keys) {
+        if (keys.size() > 1) store.prefetch(table, keys);
+        keys.clear();
+    }
+}
