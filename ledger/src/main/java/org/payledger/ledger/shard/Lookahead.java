@@ -26,7 +26,8 @@ final class Lookahead {
 
     List<Command> next(Decoder frame) {
         List<Command> commands = new ArrayList<>(COMMANDS);
-        while (frame.hasMore() && commands.size() < COMMANDS) commands.add(Frames.COMMANDS.read(frame));
+        while (frame.hasMore() && commands.size() < COMMANDS)
+            commands.add(Frames.COMMANDS.read(frame));
         commands.forEach(this::note);
         prefetch(Table.CLAIMS, claims);
         prefetch(Table.RESULTS, results);

@@ -1,0 +1,113 @@
+package org.payledger.storage.trial;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.LsmStorage;
+import org.payledger.storage.rocks.RocksStorage;
+
+/**
+ * One replica with a month of payments. The arguments are a directory, the number of customers, and then any of these
+ * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; {@code retry} a thousand of the
+ * oldest keys; {@code pay=N} new payments; {@code expire=N}, which pays while ten days of keys expire.
+ */
+public final class RetentionTrial {
+    private static final long DAY_MICROS = 86_400_000_000L;
+    private static final int RETRIES = 1_000;
+
+    private final DurableStore store;
+    private final ShardDriver driver;
+    private final Path home;
+
+    private RetentionTrial(DurableStore store, Path root, int customers) {
+        this.store = store;
+        home = root.resolve("store");
+        driver = new ShardDriver(store, root.resolve("checkpoint"), customers);
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path root = Path.of(arguments[0]);
+        long memory = Runtime.getRuntime().maxMemory() / 3;
+        try (Storage storage = Boolean.getBoolean("rocksdb") ? new RocksStorage(memory) : new LsmStorage(memory);
+                DurableStore store = storage.open(root.resolve("store"))) {
+            RetentionTrial trial = new RetentionTrial(store, root, Integer.parseInt(arguments[1]));
+            System.out.printf("open %d ms after the process began%n", ManagementFactory.getRuntimeMXBean().getUptime());
+            for (String step : Arrays.asList(arguments).subList(2, arguments.length))
+                trial.run(step.split("=", -1));
+        }
+    }
+
+    private void run(String[] step) throws IOException {
+        long fresh = new SplittableRandom().nextLong(1L << 40, 1L << 62);
+        switch (step[0]) {
+            case "create" -> {
+                driver.createAccounts();
+                driver.checkpoint().join();
+            }
+            case "load" -> pay("load", 0, Long.parseLong(step[1]), 30 * DAY_MICROS);
+            case "retry" -> retry();
+            case "pay" -> pay("pay", fresh, Long.parseLong(step[1]), 10 * Long.parseLong(step[1]));
+            case "expire" -> pay("expire", fresh, Long.parseLong(step[1]), 12 * DAY_MICROS);
+            default -> throw new IllegalArgumentException("no step called " + step[0]);
+        }
+    }
+
+    private void retry() {
+        long[] nanos = new long[RETRIES];
+        driver.retry(RETRIES * 1_000L);
+        System.out.printf("first retry answered %d ms after the process began%n",
+                ManagementFactory.getRuntimeMXBean().getUptime());
+        for (int i = 0; i < RETRIES; i++) {
+            long start = System.nanoTime();
+            driver.retry(i * 1_000L);
+            nanos[i] = System.nanoTime() - start;
+        }
+        System.out.println("retry: " + percentiles(nanos));
+    }
+
+    private void pay(String name, long firstNumber, long payments, long overMicros) throws IOException {
+        long[] nanos = new long[Math.toIntExact(payments / ShardDriver.BATCH)];
+        long cpu = cpuNanos();
+        long began = System.nanoTime();
+        for (int batch = 0; batch < nanos.length; batch++) {
+            long start = System.nanoTime();
+            driver.nowMicros += overMicros / nanos.length;
+            driver.pay(firstNumber + (long) batch * ShardDriver.BATCH);
+            nanos[batch] = System.nanoTime() - start;
+            if (batch % 40_000 == 39_999) System.out.printf("  %d s, %s%n", (start - began) / 1_000_000_000, sizes());
+        }
+        driver.checkpoint().join();
+        System.out.printf("%s: batches %s%n  %s%n  %.0f payments/s, %.2f us of CPU each%n", name, percentiles(nanos),
+                sizes(), payments * 1e9 / (System.nanoTime() - began), (cpuNanos() - cpu) / 1e3 / payments);
+    }
+
+    private String sizes() throws IOException {
+        Map<String, Long> megabytes = new TreeMap<>();
+        for (Path file : Disk.list(home)) {
+            String name = file.getFileName().toString();
+            if (name.endsWith(".run")) {
+                megabytes.merge(name.substring(0, name.indexOf('-')), file.toFile().length(), Long::sum);
+            }
+        }
+        megabytes.replaceAll((_, bytes) -> bytes / 1_000_000);
+        return "disk %d MB %s, filters and indexes %d MB".formatted(store.usage().diskBytes() / 1_000_000, megabytes,
+                store.usage().indexBytes() / 1_000_000);
+    }
+
+    private static String percentiles(long[] nanos) {
+        Arrays.sort(nanos);
+        return "p50 %.2f ms, p99 %.2f ms, worst %.1f ms".formatted(nanos[nanos.length / 2] / 1e6,
+                nanos[nanos.length * 99 / 100] / 1e6, nanos[nanos.length - 1] / 1e6);
+    }
+
+    private static long cpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+}

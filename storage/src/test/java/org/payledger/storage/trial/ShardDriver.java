@@ -1,0 +1,147 @@
+package org.payledger.storage.trial;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.files.Disk;
+
+/** Feeds one real shard the log entries that a cluster would, and checks every reply. */
+final class ShardDriver {
+    static final int BATCH = 250;
+
+    private static final int MERCHANTS = 40_000;
+    /** About what 128 MB of the replicated log holds. */
+    private static final int PAYMENTS_PER_CHECKPOINT = 1_000_000;
+
+    /** A request that follows from its number, so that it can be retried later. */
+    private record Request(KeyHash key, Digest fingerprint, Order.Payment order) {}
+
+    long nowMicros;
+    private final DurableStore store;
+    private final Path checkpoints;
+    private final int customers;
+    private final Shard shard;
+    private final Encoder frame = new Encoder(1 << 16);
+    private List<Command> notifications = List.of();
+    private CompletableFuture<Void> checkpoint = CompletableFuture.completedFuture(null);
+    private long uncheckpointed;
+
+    ShardDriver(DurableStore store, Path checkpoints, int customers) {
+        this.store = store;
+        this.checkpoints = checkpoints;
+        this.customers = customers;
+        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store);
+        nowMicros = Math.max(1_800_000_000_000_000L, shard.status().clock());
+    }
+
+    void createAccounts() {
+        List<Command> commands = new ArrayList<>();
+        for (int i = -MERCHANTS; i < customers; i++) {
+            AccountDefinition account = i < 0
+                    ? new AccountDefinition("merchant-" + ~i, AccountKind.MERCHANT, "USD", 0, 0)
+                    : new AccountDefinition("customer-" + i, AccountKind.CUSTOMER, "USD", 1_000_000_000, 0);
+            commands.add(new Command.Create(account, List.of()));
+            if (commands.size() < BATCH && i < customers - 1) continue;
+            apply(commands).forEach(reply -> require(reply.equals(new Reply.Created(false)), reply));
+            commands.clear();
+        }
+    }
+
+    /** Claims and executes a batch of new payments, and applies the success notifications of the batch before. */
+    void pay(long firstNumber) throws IOException {
+        List<Reply.Posted> payments = submit(firstNumber, BATCH, false);
+        apply(notifications).forEach(reply -> require(reply instanceof Reply.Ok, reply));
+        notifications = payments.stream()
+                .<Command>map(posted -> new Command.Notify(posted.recorded().id(), Fact.SUCCEEDED, List.of())).toList();
+        uncheckpointed += BATCH;
+        if (uncheckpointed >= PAYMENTS_PER_CHECKPOINT && checkpoint.isDone()) checkpoint();
+    }
+
+    void retry(long number) {
+        submit(number, 1, true);
+    }
+
+    /** Starts a checkpoint, which the next one replaces. */
+    CompletableFuture<Void> checkpoint() throws IOException {
+        checkpoint.join();
+        Disk.deleteTree(checkpoints);
+        uncheckpointed = 0;
+        checkpoint = store.checkpoint(store.checkpointIndex() + 1, checkpoints).thenRun(() -> {
+            try {
+                Disk.deleteTree(checkpoints);
+            } catch (IOException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+        return checkpoint;
+    }
+
+    private List<Reply.Posted> submit(long firstNumber, int count, boolean replayed) {
+        List<Request> requests = new ArrayList<>();
+        List<Command> commands = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            requests.add(request(firstNumber + i));
+            commands.add(new Command.ClaimKey(requests.get(i).key(), requests.get(i).fingerprint(), 0, null));
+        }
+        List<Reply> claims = apply(commands);
+        for (int i = 0; i < count; i++) {
+            commands.set(i, new Command.Execute(requests.get(i).key(), ((Reply.Claimed) claims.get(i)).time(),
+                    requests.get(i).order(), List.of(), List.of()));
+        }
+        List<Reply.Posted> posted = apply(commands).stream().map(Reply.Posted.class::cast).toList();
+        for (int i = 0; i < count; i++) {
+            Order.Payment order = requests.get(i).order();
+            require(posted.get(i).replayed() == replayed && posted.get(i).recorded().transaction()
+                    .entryOf(order.customer()).amount() == -order.amount(), posted.get(i));
+        }
+        return posted;
+    }
+
+    /** Customers are uniform, and merchants follow Zipf's law. */
+    private Request request(long number) {
+        SplittableRandom random = new SplittableRandom(number);
+        long amount = random.nextLong(100, 20_000);
+        return new Request(new KeyHash(random.nextInt(SlotMap.SLOTS), new Digest(random.nextLong(), random.nextLong())),
+                new Digest(random.nextLong(), random.nextLong()),
+                new Order.Payment("customer-" + random.nextInt(customers),
+                        "merchant-" + ((int) Math.pow(MERCHANTS, random.nextDouble()) - 1), amount,
+                        30 + amount * 29 / 1000, "USD", Metadata.NONE));
+    }
+
+    private List<Reply> apply(List<Command> commands) {
+        Frames.start(frame);
+        commands.forEach(command -> Frames.COMMANDS.write(frame, command));
+        shard.begin(nowMicros);
+        Decoder in = new Decoder(shard.apply(Frames.finish(frame, 0), true));
+        shard.end();
+        Frames.open(in);
+        List<Reply> replies = new ArrayList<>();
+        while (in.hasMore())
+            replies.add(Frames.REPLIES.read(in));
+        require(replies.size() == commands.size(), replies);
+        return replies;
+    }
+
+    private static void require(boolean right, Object reply) {
+        if (!right) throw new IllegalStateException("wrong reply: " + reply);
+    }
+}
