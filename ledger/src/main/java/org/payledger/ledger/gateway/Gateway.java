@@ -94,6 +94,12 @@ public final class Gateway {
                 .thenApply(KeyedRequests::delivery);
     }
 
+    /** Lists a matter for an operator, once however often it is flagged. */
+    public CompletableFuture<Void> flag(Anomaly.Kind kind, String subject, String detail) {
+        return calls.start(calls.shardOf(SlotMap.slotOf(subject)), new Command.Flag(kind, subject, detail))
+                .thenRun(() -> {});
+    }
+
     public CompletableFuture<Optional<Tracked>> find(TransactionId id) {
         return calls.read(id.shard(), new Query.Find(id))
                 .thenApply(

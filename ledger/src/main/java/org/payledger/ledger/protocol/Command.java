@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -34,6 +35,10 @@ public sealed interface Command {
     /** Lists a fact whose payment id this ledger never issued. */
     @Tag(6)
     record NotifyUnknown(String id, Fact fact) implements Command {}
+
+    /** Lists a matter that was noticed outside the ledger. */
+    @Tag(40)
+    record Flag(Anomaly.Kind kind, String subject, String detail) implements Command {}
 
     /** Forgets parked facts: they have been dealt with, or else are listed as unmatched. */
     @Tag(7)

@@ -76,6 +76,11 @@ final class Anomalies {
         return Reply.ABSENT;
     }
 
+    Reply flag(Command.Flag flag) {
+        raise(flag.kind(), flag.subject(), flag.detail());
+        return Reply.OK;
+    }
+
     /** The pending payments among the next records that are old enough. */
     Reply overdue() {
         if (header.openAnomalies.get(Anomaly.Kind.PENDING_TOO_LONG.ordinal()) >= MAX_OPEN_OVERDUE) return Reply.ABSENT;

@@ -174,6 +174,7 @@ public final class Shard {
                 yield territory.asHome(definition.id(), () -> orders.create(definition, aids));
             }
             case Command.NotifyUnknown(String id, Fact fact) -> anomalies.unknownPayment(id, fact);
+            case Command.Flag flag -> anomalies.flag(flag);
             case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {
                 early.unpark(RowKeys.key(key), facts, unmatched);
                 yield Reply.OK;
