@@ -421,6 +421,28 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Results'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/notifications/stripe:
+    post:
+      operationId: notifyFromStripe
+      summary: Record the facts in one of Stripe's events
+      description: The object's metadata names the payment, in `payledger_payment` or `payledger_key`.
+      security:
+        - stripeSignature: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [type]}}}
+      responses:
+        '200':
+          description: The event was applied, was listed as an exception, or says nothing about a payment of ours.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {enum: [applied, exception, ignored]}
+        '202': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/exceptions:
     get:
       operationId: listExceptions
@@ -623,6 +645,7 @@ components:
   securitySchemes:
     apiKey: {type: http, scheme: bearer}
     webhookSignature: {type: apiKey, in: header, name: webhook-signature}
+    stripeSignature: {type: apiKey, in: header, name: Stripe-Signature}
 
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}}

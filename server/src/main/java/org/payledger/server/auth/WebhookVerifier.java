@@ -34,7 +34,7 @@ public final class WebhookVerifier {
         if (id == null || timestamp == null || signatures == null) {
             throw Problem.unauthorized("the headers webhook-id, webhook-timestamp and webhook-signature are required");
         }
-        long seconds = freshSeconds(timestamp);
+        long seconds = freshSeconds(timestamp, clock, "webhook-timestamp");
         for (WebhookSigner signer : signers) {
             byte[] expected = signer.sign(id, seconds, body).getBytes(StandardCharsets.ISO_8859_1);
             for (String offered : signatures.split(" ", -1)) {
@@ -44,16 +44,17 @@ public final class WebhookVerifier {
         throw Problem.unauthorized("webhook-signature does not match");
     }
 
-    private long freshSeconds(String timestamp) {
+    /** Reads a signed timestamp, or throws a 401 that names its {@code source}. */
+    public static long freshSeconds(String timestamp, InstantSource clock, String source) {
         long seconds;
         try {
             seconds = Long.parseLong(timestamp);
         } catch (NumberFormatException e) {
-            throw Problem.unauthorized("webhook-timestamp must be whole seconds since 1970");
+            throw Problem.unauthorized(source + " must be whole seconds since 1970");
         }
         long now = clock.millis() / 1000;
         if (seconds < now - TOLERANCE_SECONDS || seconds > now + TOLERANCE_SECONDS) {
-            throw Problem.unauthorized("webhook-timestamp is more than 5 minutes from the ledger's clock");
+            throw Problem.unauthorized(source + " is more than 5 minutes from the ledger's clock");
         }
         return seconds;
     }

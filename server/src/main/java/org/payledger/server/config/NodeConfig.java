@@ -18,7 +18,8 @@ import org.payledger.net.Address;
  */
 public record NodeConfig(int format, int node, Address httpListen, Address peerListen, String peerSecret,
         @Nullable Map<Integer, Address> peerOverrides, @Nullable TlsFiles tls, @Nullable Boolean allowPlainText,
-        String apiKeyHash, List<String> webhookSecrets, @Nullable Tuning tuning) {
+        String apiKeyHash, List<String> webhookSecrets, @Nullable Tuning tuning,
+        @Nullable HealingConfig healing, @Nullable StripeConfig stripe) {
     public static final int FORMAT = 1;
     private static final int MIN_SECRET_CHARACTERS = 32;
 

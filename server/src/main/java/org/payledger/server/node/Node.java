@@ -16,6 +16,7 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -47,6 +48,7 @@ import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.config.Tuning;
 import org.payledger.server.console.Console;
+import org.payledger.server.healing.Healer;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.HttpServer;
@@ -117,11 +119,14 @@ public final class Node implements AutoCloseable {
         var routes = new Routes();
         new ClusterApi(cluster, census, background).addTo(routes);
         Console.addTo(routes);
+        InstantSource clusterTime = () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS);
+        keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
+        keep(new ExceptionCounts(hosts, background, registry));
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1),
                 loops("http", tuning.httpLoops()),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         api = keep(ApiServer.start(new ApiServer.Options(listener, this::gatewayOn, this::isReady, registry,
-                () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS), config.apiKeyHash(),
+                clusterTime, config.apiKeyHash(),
                 config.webhookSecrets(),
                 directory.apiKeys()), routes));
         gossip.start(thread, this::fitToLead, census);

@@ -27,18 +27,23 @@ import org.payledger.server.http.Wire.Answer;
  * The API over a ledger in memory, and a client that holds every exchange to the {@link Contract}. In bodies, write
  * single quotes for double ones.
  */
-final class TestNode implements AutoCloseable {
+public final class TestNode implements AutoCloseable {
     static final String ROOT_KEY = Secrets.newApiKey();
     private static final String WEBHOOK_SECRET = Secrets.newWebhookSecret();
     private static final WebhookSigner SIGNER = new WebhookSigner(WEBHOOK_SECRET);
 
-    final Routes routes = new Routes();
+    final Routes routes;
 
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final ApiServer server;
     private final Wire wire;
 
-    TestNode(MemoryLedger ledger, Path directory) {
+    public TestNode(MemoryLedger ledger, Path directory) {
+        this(ledger, directory, new Routes());
+    }
+
+    public TestNode(MemoryLedger ledger, Path directory, Routes routes) {
+        this.routes = routes;
         server = ApiServer.start(new ApiServer.Options(
                 new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
                         NioServerSocketChannel.class, null, Limits.DEFAULT),
@@ -58,7 +63,7 @@ final class TestNode implements AutoCloseable {
                 "webhook-signature: " + SIGNER.sign("m", now, body)};
     }
 
-    static String json(String body) {
+    public static String json(String body) {
         return body.replace('\'', '"');
     }
 
@@ -66,7 +71,7 @@ final class TestNode implements AutoCloseable {
         return server;
     }
 
-    Answer get(String target) {
+    public Answer get(String target) {
         return call("GET", target, "", bearer(ROOT_KEY));
     }
 
@@ -74,7 +79,7 @@ final class TestNode implements AutoCloseable {
         return call("POST", target, body, bearer(ROOT_KEY));
     }
 
-    Answer keyed(String target, String key, String body) {
+    public Answer keyed(String target, String key, String body) {
         return call("POST", target, body, bearer(ROOT_KEY), "Idempotency-Key: " + key);
     }
 
@@ -82,7 +87,7 @@ final class TestNode implements AutoCloseable {
         return call("POST", target, body, signature(json(body).getBytes(UTF_8)));
     }
 
-    Answer call(String method, String target, String body, String... headers) {
+    public Answer call(String method, String target, String body, String... headers) {
         Answer answer = wire.call(method, target, json(body), headers);
         Contract.operationOf(method, target).ifPresent(operation -> {
             Contract.check(operation, json(body), answer);
@@ -91,13 +96,13 @@ final class TestNode implements AutoCloseable {
     }
 
     /** Creates the customer {@code c} with 1,000 and the merchant {@code m}, in dollars. */
-    TestNode withAccounts() {
+    public TestNode withAccounts() {
         post("/v1/accounts", "{'id':'c','kind':'customer','currency':'USD','opening_balance':1000}");
         post("/v1/accounts", "{'id':'m','kind':'merchant','currency':'USD'}");
         return this;
     }
 
-    Answer pay(String key, long amount) {
+    public Answer pay(String key, long amount) {
         return keyed("/v1/payments", key, payment(amount));
     }
 
@@ -105,7 +110,7 @@ final class TestNode implements AutoCloseable {
         return "{'customer':'c','merchant':'m','amount':" + amount + ",'fee':" + amount / 10 + ",'currency':'USD'}";
     }
 
-    long balance(String account) {
+    public long balance(String account) {
         return get("/v1/accounts/" + account).json().required("balance").asLong();
     }
 

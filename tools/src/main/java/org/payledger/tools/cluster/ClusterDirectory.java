@@ -139,7 +139,8 @@ public record ClusterDirectory(Path root) {
         boolean exposed = !security.tls() && sites.stream().anyMatch(site -> !site.http().isLoopback());
         var model = new NodeConfig(NodeConfig.FORMAT, 0, first.http(), first.peer(), Secrets.newPeerSecret(), null,
                 security.tls() ? TLS_FILES : null,
-                exposed ? true : null, Secrets.hash(access.apiKey()), List.of(access.webhookSecret()), null);
+                exposed ? true : null, Secrets.hash(access.apiKey()), List.of(access.webhookSecret()), null, null,
+                null);
         for (int id = 0; id < sites.size(); id++) {
             Site site = sites.get(id);
             writeNode(map, id, site, model,

@@ -1,0 +1,29 @@
+package org.payledger.server.config;
+
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code stripe} section of {@code node.json}.
+ *
+ * @param webhookSecrets the endpoint's signing secrets; two during a rotation
+ * @param url Stripe's API, for healing and for finding the charge of a refund or dispute; never called if absent
+ * @param testMode whether to accept the test events of connected accounts, which Stripe also sends to live endpoints
+ */
+public record StripeConfig(List<String> webhookSecrets, @Nullable URI url, @Nullable String apiKey,
+        @Nullable Boolean testMode) {
+    public StripeConfig {
+        if (!webhookSecrets.stream().allMatch(secret -> secret.matches("whsec_\\S{16,}"))) {
+            throw new IllegalArgumentException("webhook_secrets needs the endpoint's secrets, which start whsec_");
+        }
+        if ((url == null) != (apiKey == null)) throw new IllegalArgumentException("url and api_key go together");
+        HealingConfig.checkAccess(url, apiKey);
+    }
+
+    /** Leaves the secrets out. */
+    @Override
+    public String toString() {
+        return "Stripe at " + url;
+    }
+}

@@ -1,0 +1,150 @@
+package org.payledger.server.healing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.payledger.server.healing.FakeProcessor.await;
+import static org.payledger.server.healing.FakeProcessor.parameter;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.api.TestNode;
+import org.payledger.server.config.HealingConfig;
+import org.payledger.server.routing.BackgroundGateway;
+
+/** Time is a counter here. The quick pass is 10 s behind it, and the thorough pass 100 s. */
+@Timeout(60)
+class HealerTest {
+    private record Event(long second, boolean delivered, String json) {}
+
+    private final MemoryLedger ledger = new MemoryLedger(2);
+    private final EventLoop loop = new DefaultEventLoop();
+    private final AtomicLong now = new AtomicLong(10_000);
+    private final List<Event> events = new CopyOnWriteArrayList<>();
+    private final List<Long> windowStarts = new CopyOnWriteArrayList<>();
+    private final AtomicInteger refusals = new AtomicInteger();
+    private final FakeProcessor processor = new FakeProcessor(this::list);
+    private final Remote remote = new Remote(processor.url(), FakeProcessor.API_KEY);
+    private final TestNode node;
+
+    HealerTest(@TempDir Path dir) throws IOException {
+        node = new TestNode(ledger, dir).withAccounts();
+        node.pay("k", 500);
+    }
+
+    @AfterEach
+    void stop() {
+        remote.close();
+        processor.close();
+        node.close();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    private @Nullable String list(QueryStringDecoder query) {
+        if (refusals.getAndDecrement() > 0) return null;
+        long from = Long.parseLong(parameter(query, "from", ""));
+        long to = Long.parseLong(parameter(query, "to", ""));
+        int skip = Integer.parseInt(parameter(query, "cursor", "0"));
+        windowStarts.add(from);
+        List<String> rest = events.stream().filter(event -> event.second >= from && event.second < to)
+                .filter(event -> !event.delivered || !query.parameters().containsKey("undelivered")).map(Event::json)
+                .skip(skip).toList();
+        return rest.stream().limit(2).collect(Collectors.joining(",", "{\"data\":[",
+                "],\"next_cursor\":" + (rest.size() > 2 ? "\"" + (skip + 2) + "\"}" : "null}")));
+    }
+
+    private void refund(long second, boolean delivered, long amount) {
+        events.add(new Event(second, delivered, TestNode.json("{'id':'e" + amount
+                + "','type':'refund.succeeded','payment_key':'k','refund':'r" + amount + "','amount':" + amount
+                + "}")));
+    }
+
+    private long refunded() {
+        return node.get("/v1/payments?key=k").json().required("amount_refunded").asLong();
+    }
+
+    private Healer healer(MeterRegistry registry, boolean leads) {
+        return new Healer(new NativeEventList(remote), new HealingConfig(null, null, 10, 100, 200, 4),
+                new Healer.Host(new BackgroundGateway(ledger.gateway(loop), loop), () -> leads,
+                        () -> Instant.ofEpochSecond(now.get()), registry));
+    }
+
+    private static double total(MeterRegistry registry, String counter) {
+        return registry.get(counter).counters().stream().mapToDouble(one -> one.count()).sum();
+    }
+
+    @Test
+    void theThoroughPassFindsWhatTheQuickOneCouldNotSee() throws InterruptedException {
+        for (int amount : new int[]{1, 2, 4, 8, 16}) {
+            refund(9_989, false, amount);
+        }
+        refund(9_989, true, 32);
+        refund(9_990, false, 64);
+        refusals.set(3);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> refunded() >= 31);
+            assertThat(refunded()).isEqualTo(31);
+            now.set(10_001);
+            await(() -> refunded() == 95);
+            refund(9_950, false, 128);
+            now.set(10_100);
+            await(() -> refunded() == 255);
+        }
+    }
+
+    @Test
+    void anotherNodeGoesOnFromTheSavedPositionAndSkipsNothingThatFailed() throws InterruptedException {
+        refund(9_800, false, 1);
+        var registry = new SimpleMeterRegistry();
+        try (var _ = healer(registry, true); var _ = healer(new SimpleMeterRegistry(), false)) {
+            await(() -> refunded() == 1 && windowStarts.stream().anyMatch(start -> start > 9_850 && start < 9_900));
+            refund(10_000, false, 2);
+            refusals.set(Integer.MAX_VALUE);
+            now.set(10_500);
+            await(() -> total(registry, "payledger.healing.failures") > 0);
+        }
+        assertThat(total(registry, "payledger.healing.events")).isEqualTo(1);
+        windowStarts.clear();
+        refusals.set(0);
+        now.set(50_000);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> refunded() == 3);
+        }
+        assertThat(windowStarts).allMatch(start -> start > 9_800);
+    }
+
+    @Test
+    void anUnreadableEventIsListedAndBlocksNothing() throws InterruptedException {
+        events.add(new Event(9_950, false, TestNode.json("{'id':'odd','type':'refund.lost','payment_key':'k'}")));
+        refund(9_989, false, 1);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> refunded() == 1 && !node.get("/v1/exceptions").json().required("data").isEmpty());
+        }
+        assertThat(node.get("/v1/exceptions").json().required("data")).singleElement().asString()
+                .contains("odd", "cannot be read");
+    }
+
+    @Test
+    void plainTextIsRefusedBeyondLoopback() {
+        assertThatThrownBy(() -> new HealingConfig(URI.create("http://processor.example"), null, 1, 1, 1, 1))
+                .hasMessageContaining("must be https");
+    }
+}
