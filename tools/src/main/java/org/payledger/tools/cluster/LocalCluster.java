@@ -101,6 +101,16 @@ public final class LocalCluster implements AutoCloseable {
         return access.webhookSecret();
     }
 
+    /** The authority that signed the nodes' certificates, if they use TLS. */
+    public @Nullable Path ca() {
+        return access.ca() == null ? null : root().resolve(access.ca());
+    }
+
+    /** Every node that has a directory here. */
+    public List<Integer> nodes() throws IOException {
+        return directory.nodes();
+    }
+
     public Path root() {
         return directory.root();
     }

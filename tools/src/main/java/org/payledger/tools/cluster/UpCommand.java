@@ -14,6 +14,7 @@ import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.node.PidFile;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.demo.Demo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,6 +39,9 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Use TLS, as a cluster on separate machines does.")
     private boolean tls;
 
+    @Option(names = "--demo", description = "Make live traffic, with the simulated processor.")
+    private boolean demo;
+
     @Mixin
     private LedgerOptions ledger;
 
@@ -51,6 +55,7 @@ public final class UpCommand implements Callable<Integer> {
         ClusterMap map = Maps.load(directory.model()).current();
         requireSameAs(map, directory);
         try (var cluster = new LocalCluster(dir)) {
+            Demo traffic = demo ? new Demo(cluster) : null;
             cluster.startAll();
             Runtime.getRuntime()
                     .addShutdownHook(new Thread(() -> stopRestartedNodes(directory), "stop-restarted-nodes"));
@@ -58,9 +63,11 @@ public final class UpCommand implements Callable<Integer> {
             out.printf("ready: %s%n", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(" ")));
             out.printf("%d shards, with %s. The API key is in %s. Ctrl-C stops the cluster.%n", map.placements().size(),
                     InitCommand.describeReplicas(map), directory.accessFile());
+            if (traffic != null) out.println(traffic.describe());
             out.flush();
             for (int node : cluster.started())
                 cluster.process(node).onExit().thenAccept(ended -> reportEnd(node, ended.exitValue(), cluster));
+            if (traffic != null) traffic.run();
             Thread.currentThread().join();
         }
         return 0;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.processor.Tally.Count;
@@ -32,7 +33,13 @@ public final class Processor implements AutoCloseable {
      *
      * @param pending charges with facts to come, plus deliveries waiting or in flight
      */
-    public record Status(Fates fates, long pending, Map<String, Long> counts) {}
+    public record Status(Fates fates, long pending, Map<String, Long> counts) {
+        @Override
+        public String toString() {
+            return counts.entrySet().stream().map(count -> count + " ").collect(Collectors.joining()) + "pending="
+                    + pending;
+        }
+    }
 
     private record Unfolding(long dueMillis, Charge charge, List<Fact> fate, int next) {}
 

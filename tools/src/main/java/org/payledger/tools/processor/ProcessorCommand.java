@@ -6,9 +6,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.drill.DrillCommand;
 import org.payledger.tools.load.LoadSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code payledger processor}. */
-@Command(name = "processor", sortOptions = false, description = {"Run a simulated card processor.",
+@Command(name = "processor", sortOptions = false, subcommands = DrillCommand.class, description = {
+        "Run a simulated card processor.",
         "It takes charges at POST /v1/charges and notifies the cluster of their fate, unreliably. It serves "
                 + "/v1/events, /v1/settlement.csv and /v1/status, without credentials. It forgets everything when it "
                 + "stops. Never aim it at a ledger that holds real money."})
@@ -45,18 +46,13 @@ public final class ProcessorCommand implements Callable<Integer> {
         PrintWriter out = command.commandLine().getOut();
         var processor = new Processor(new InetSocketAddress(host, port), mischief,
                 LoadSettings.of(cluster.urls(), null).trusting(cluster.ca().orElse(null)), cluster.webhookSecret());
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> out.println(describe(processor.status()))));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> out.println(processor.status())));
         out.println("ready " + processor.url());
         for (Processor.Status shown = processor.status();;) {
             Thread.sleep(REPORT_EVERY);
             Processor.Status status = processor.status();
-            if (!status.equals(shown)) out.println(describe(status));
+            if (!status.equals(shown)) out.println(status);
             shown = status;
         }
-    }
-
-    static String describe(Processor.Status status) {
-        return status.counts().entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")) + " pending="
-                + status.pending();
     }
 }

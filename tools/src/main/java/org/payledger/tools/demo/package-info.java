@@ -1,0 +1,2 @@
+/** The traffic of {@code payledger up --demo}. */
+package org.payledger.tools.demo;
