@@ -92,7 +92,7 @@ public final class Testbed implements AutoCloseable {
                 peers.put(new Route(from, to), proxy);
                 overrides.put(Integer.toString(to), "127.0.0.1:" + proxy.port());
             }
-            cluster.directory(from).editConfig(json -> json.putPOJO("peer_overrides", overrides));
+            cluster.directory(from).editConfig(json -> json.set("peer_overrides", JSON.valueToTree(overrides)));
         }
     }
 
