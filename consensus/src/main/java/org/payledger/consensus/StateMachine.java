@@ -36,8 +36,8 @@ public interface StateMachine<A> {
     CompletableFuture<?> checkpoint(Path directory);
 
     /**
-     * Says that {@link #apply} will not get this attachment. Its entry may be committed all the same, so the outcome
-     * is unknown. Called on any thread, and must not block.
+     * Says that {@link #apply} will not get this attachment, or got it and threw. Its entry may be committed all the
+     * same, so the outcome is unknown. Called on any thread, and must not block.
      */
     void abandon(A attachment);
 

@@ -64,6 +64,10 @@ final class Group implements AutoCloseable {
         return root.resolve("data-" + node);
     }
 
+    Path copy(int node) {
+        return root.resolve("copy-" + node);
+    }
+
     Path home(int node) {
         return data(node).resolve("group-" + NUMBER);
     }
@@ -85,7 +89,10 @@ final class Group implements AutoCloseable {
     }
 
     List<Integer> followers() {
-        int leader = leader();
+        return followersOf(leader());
+    }
+
+    List<Integer> followersOf(int leader) {
         return running().stream().filter(node -> node != leader).toList();
     }
 
@@ -116,13 +123,13 @@ final class Group implements AutoCloseable {
     void takeCopy(int node) throws IOException {
         try (Stream<Path> paths = Files.walk(data(node))) {
             for (Path path : paths.toList())
-                Files.copy(path, root.resolve("copy-" + node).resolve(data(node).relativize(path)));
+                Files.copy(path, copy(node).resolve(data(node).relativize(path)));
         }
     }
 
     void restoreCopy(int node) throws IOException {
         empty(node);
-        Files.move(root.resolve("copy-" + node), data(node));
+        Files.move(copy(node), data(node));
     }
 
     Optional<Integer> anyLeader() {
@@ -150,6 +157,10 @@ final class Group implements AutoCloseable {
         for (int i = 0; i < count; i++) {
             await("an acknowledgement", () -> running().stream().anyMatch(this::tryWrite));
         }
+    }
+
+    void checkpoint(int node) {
+        await("a checkpoint", () -> replica(node).checkpoint().handle((_, failure) -> failure == null).join());
     }
 
     boolean tryWrite(int node) {

@@ -78,13 +78,12 @@ class ReplicationTest {
             group.write(20 * Diary.LINES_PER_FILE);
             group.awaitAgreement();
             int laggard = group.followers().getFirst();
-            group.await("a checkpoint", () -> group.replica(laggard).checkpoint().handle((_, e) -> e == null).join());
+            group.checkpoint(laggard);
             group.kill(laggard);
             for (int round = 0; round < 3; round++) {
                 group.write(Diary.LINES_PER_FILE);
                 for (int node : group.running())
-                    group.await("a checkpoint",
-                            () -> group.replica(node).checkpoint().handle((_, e) -> e == null).join());
+                    group.checkpoint(node);
             }
             AtomicInteger bulkRequests = new AtomicInteger();
             group.network.lose(letter -> letter.lane() == Lane.BULK && !letter.isReply()

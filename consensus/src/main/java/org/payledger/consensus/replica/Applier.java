@@ -125,7 +125,12 @@ final class Applier<A> implements EngineHost {
         call(() -> {
             if (index <= appliedIndex) throw new IllegalStateException(index + " was applied after " + appliedIndex);
             A attachment = proposal == null ? null : take(proposal);
-            machine.apply(index, entry, attachment);
+            try {
+                machine.apply(index, entry, attachment);
+            } catch (Throwable e) {
+                if (attachment != null) machine.abandon(attachment);
+                throw e;
+            }
             appliedIndex = index;
             advanced.signalAll();
         });

@@ -1,0 +1,189 @@
+package org.payledger.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.jraft.Messages;
+import org.payledger.consensus.log.Device;
+import org.payledger.consensus.log.Log;
+import org.payledger.consensus.log.Member;
+import org.payledger.net.Lane;
+
+/**
+ * The ways in which SOFAJRaft loses data or time with its defaults. Its log's blindness to flipped bits is in
+ * {@code LogTest}, and the votes of empty and old disks are in {@link ComingBackTest}.
+ */
+class LibraryTrapsTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aVoteIsOnDiskBeforeItCounts() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int old = group.leader();
+            List<Integer> rest = group.followers();
+            var disk = new CompletableFuture<Void>();
+            group.devices.put(rest.getFirst(), stalledUntil(disk));
+            group.kill(old);
+            group.assertNoLeader();
+            disk.complete(null);
+            int leader = group.leader();
+            rest.forEach(group::kill);
+            for (int node : rest) {
+                try (Log log = Log.open(group.home(node).resolve("log"), Device.REAL, 1 << 20)) {
+                    assertThat(log.vote().term()).isGreaterThanOrEqualTo(log.last().term());
+                    if (log.vote().term() == log.last().term()) {
+                        assertThat(log.vote().candidate()).isEqualTo(new Member(leader, 0));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void anEntryIsAcknowledgedOnlyWhenAMajorityHasSyncedIt() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int leader = group.leader();
+            var disks = new CompletableFuture<Void>();
+            group.followers().forEach(node -> group.devices.put(node, stalledUntil(disks)));
+            CompletableFuture<Boolean> acknowledged = group.propose(leader, "waits");
+            LockSupport.parkNanos(3 * Group.TIMEOUT.toNanos());
+            assertThat(acknowledged.getNow(false)).isFalse();
+            disks.complete(null);
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void membersChangeOneAtATimeAndTheLeaderStays() throws IOException {
+        try (Group group = Group.started(root, 5)) {
+            int leader = group.leader();
+            List<Integer> others = group.followers();
+            assertThatThrownBy(group.replica(leader).removeMember(leader)::join).hasMessageContaining("hand over");
+            // With entries held up, the first removal stays half done, and reads need only the new members.
+            group.network.lose(letter -> letter.lane() == Lane.DATA);
+            var first = group.replica(leader).removeMember(others.get(0));
+            var second = group.replica(leader).removeMember(others.get(1));
+            assertThatThrownBy(CompletableFuture.anyOf(first, second)::join).hasMessageContaining("another change");
+            group.network.isolate(leader);
+            assertThat(group.read(leader)).isEmpty();
+        }
+    }
+
+    @Test
+    void aMemberThatWasAddedCanBeElected() throws IOException {
+        try (Group group = Group.started(root, 2)) {
+            group.hint.add(3);
+            group.start(3);
+            group.awaitAgreement();
+            group.kill(1);
+            group.write(2);
+            group.kill(2);
+            group.start(1);
+            assertThat(group.leader()).isEqualTo(3);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aLostOfferOfACheckpointIsMadeAgain() throws IOException {
+        try (Group group = Group.started(root, 1)) {
+            for (int round = 0; round < 2; round++) {
+                group.write(3);
+                group.checkpoint(1);
+            }
+            AtomicBoolean lostOne = new AtomicBoolean();
+            group.network.lose(letter -> Messages.isInstall(letter.service(), letter.request())
+                    && !lostOne.getAndSet(true));
+            group.hint.add(2);
+            group.start(2);
+            group.awaitAgreement();
+            assertThat(lostOne).isTrue();
+        }
+    }
+
+    @Test
+    void aStateMachineThatThrowsNeitherRepeatsNorSkipsEntries() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int leader = group.leader();
+            group.node(leader).diary().failNext = true;
+            var outcomes = IntStream.range(0, 50).mapToObj(i -> group.propose(leader, "burst " + i)).toList();
+            assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome.join()).isFalse());
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aLeaderWhoseFsyncHangsHandsOver() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int sick = group.leader();
+            var disk = new CompletableFuture<Void>();
+            group.devices.put(sick, stalledUntil(disk));
+            group.write(1);
+            group.await("another leader", () -> group.followersOf(sick).stream()
+                    .anyMatch(node -> group.status(node).phase() == Phase.LEADING));
+            disk.complete(null);
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void slowDisksStillElectALeader() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int old = group.leader();
+            for (int node : group.hint) {
+                group.devices.put(node, (file, bytes, offset) -> {
+                    LockSupport.parkNanos(2 * Group.TIMEOUT.toNanos());
+                    Device.REAL.persist(file, bytes, offset);
+                });
+            }
+            group.kill(old);
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aFollowerLooksAtASilentLeaderSeveralTimesInEachTimeout() throws IOException {
+        try (Group group = Group.started(root, 2)) {
+            int follower = group.followers().getFirst();
+            AtomicInteger canvasses = new AtomicInteger();
+            AtomicInteger joins = new AtomicInteger();
+            group.network.lose(letter -> {
+                if (letter.from() == follower) {
+                    (Messages.isVote(letter.service(), letter.request()) ? canvasses : joins).incrementAndGet();
+                }
+                return true;
+            });
+            // The stock timer would canvass about once in 600 ms, less often than a replica asks to join.
+            group.await("canvasses", () -> canvasses.get() > joins.get() + 10);
+        }
+    }
+
+    @Test
+    void theStockTransportAndItsDeserializerAreAbsent() {
+        for (String name : List.of("com.alipay.remoting.rpc.RpcServer", "com.caucho.hessian.io.Hessian2Input"))
+            assertThatThrownBy(() -> Class.forName(name)).isInstanceOf(ClassNotFoundException.class);
+    }
+
+    private static Device stalledUntil(CompletableFuture<Void> released) {
+        return (file, bytes, offset) -> {
+            released.join();
+            Device.REAL.persist(file, bytes, offset);
+        };
+    }
+}
