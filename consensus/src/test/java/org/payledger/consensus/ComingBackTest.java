@@ -224,7 +224,8 @@ class ComingBackTest {
             }
             int sender = group.leader();
             Path checkpoints = group.home(sender).resolve("checkpoints");
-            group.await("one checkpoint", () -> checkpoints.toFile().listFiles(file -> file.getName().matches("\\d+")).length == 1);
+            group.await("one checkpoint",
+                    () -> checkpoints.toFile().listFiles(file -> file.getName().matches("\\d+")).length == 1);
             Path files = Disk.list(checkpoints).getFirst().resolve("files");
             flipBit(Disk.list(files).getFirst(), 3);
             group.start(3);

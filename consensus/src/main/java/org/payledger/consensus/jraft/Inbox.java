@@ -98,6 +98,7 @@ final class Inbox {
         return switch (request) {
             case RequestVoteRequest vote -> objection(fromNode, vote);
             case TimeoutNowRequest _ when parts.isBelowFloor() -> "this replica is not yet fit to stand";
+            case AppendEntriesRequest append when !isWhole(append) -> "the entries do not match their data";
             case AppendEntriesRequest append when append.getEntriesCount() > 0 && isFarBehindOnApplying(append) ->
                 "this replica has too many entries still to apply";
             default -> null;
@@ -112,6 +113,16 @@ final class Inbox {
         if (node.isLeader(false)) return "this replica leads";
         boolean tie = outbox.isCanvassing() && candidate.equals(parts.last());
         return tie && fromNode > parts.log().self().node() ? "this replica is standing too, and goes first" : null;
+    }
+
+    /** The library allocates what an entry's length says, and reads it from the data unchecked. */
+    private static boolean isWhole(AppendEntriesRequest append) {
+        long left = append.getData().size();
+        for (int i = 0; i < append.getEntriesCount() && left >= 0; i++) {
+            long length = append.getEntries(i).getDataLen();
+            left = length < 0 ? -1 : left - length;
+        }
+        return left == 0;
     }
 
     /** The library's queue of commits to apply blocks when it is full. */

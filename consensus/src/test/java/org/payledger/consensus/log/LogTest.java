@@ -88,7 +88,8 @@ class LogTest {
                 // Power fails with any of the batch's sectors written, save one.
                 int lost = random.nextInt(12);
                 for (int sector = 0; sector < bytes.limit() / 512; sector++) {
-                    if (sector != lost && random.nextInt(4) > 0) file.write(bytes.slice(sector * 512, 512), offset + sector * 512L);
+                    if (sector != lost && random.nextInt(4) > 0)
+                        file.write(bytes.slice(sector * 512, 512), offset + sector * 512L);
                 }
                 throw new PowerLoss();
             };
@@ -98,7 +99,8 @@ class LogTest {
                     log.append(List.of(data(1, ++acknowledged, 100, random)));
                 log.seal();
                 tearing[0] = true;
-                List<Entry> torn = List.of(data(1, acknowledged + 1, 3000, random), data(1, acknowledged + 2, 4000, random));
+                List<Entry> torn = List.of(data(1, acknowledged + 1, 3000, random),
+                        data(1, acknowledged + 2, 4000, random));
                 assertThatThrownBy(() -> log.append(torn)).isInstanceOf(PowerLoss.class);
             }
         }
@@ -122,7 +124,8 @@ class LogTest {
             byte[] bytes = sound.clone();
             int at = random.nextInt(bytes.length / Batch.PAGE_BYTES) * Batch.PAGE_BYTES;
             switch (trial % 3) {
-                case 0 -> bytes[at + random.nextInt(random.nextBoolean() ? 64 : Batch.PAGE_BYTES)] ^= (byte) (1 << random.nextInt(8));
+                case 0 -> bytes[at + random
+                        .nextInt(random.nextBoolean() ? 64 : Batch.PAGE_BYTES)] ^= (byte) (1 << random.nextInt(8));
                 case 1 -> Arrays.fill(bytes, at, at + 512, (byte) random.nextInt(2));
                 default -> System.arraycopy(sound, 0, bytes, at, Batch.PAGE_BYTES);
             }
@@ -171,7 +174,8 @@ class LogTest {
     private static final class PowerLoss extends RuntimeException {}
 
     private static Entry entry(long term, long index, Random random) {
-        return random.nextInt(8) == 0 ? new Entry.Members(term, index, Configuration.of(List.of(SELF)))
+        return random.nextInt(8) == 0
+                ? new Entry.Members(term, index, Configuration.of(List.of(SELF)))
                 : data(term, index, random.nextInt(6000), random);
     }
 
