@@ -616,6 +616,73 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ApiKey'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read the state of every node and shard
+      description: Asks every node, so it can take a few seconds while some are silent.
+      responses:
+        '200':
+          description: The state.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster:
+    get:
+      operationId: getClusterMap
+      summary: Read the cluster map (admin)
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/nodes:
+    post:
+      operationId: addNode
+      summary: Add a node, which is given shards once it starts (admin)
+      description: '`payledger cluster add` also writes its directory. An address in use is 422 `cluster_change_refused`.'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url, peer]
+              additionalProperties: false
+              properties:
+                url: {type: string, examples: ['https://ledger-4.example.com:7400']}
+                peer: {type: string, examples: ['ledger-4.example.com:7401']}
+                zone: {type: string, maxLength: 64}
+                replaces: {type: integer, description: A node to drain once this one has started.}
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/nodes/{id}:
+    delete:
+      operationId: drainNode
+      summary: Start to move a node's replicas away, and then remove it (admin)
+      description: 422 `cluster_change_refused` if there is no such node, or too few would be left.
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/shards:
+    post:
+      operationId: setShardCount
+      summary: Raise the number of shards, and start to move slots to the new ones (admin)
+      description: A lower count is 422 `cluster_change_refused`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [count]
+              additionalProperties: false
+              properties:
+                count: {type: integer, minimum: 1, maximum: 4096}
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
+        default: {$ref: '#/components/responses/Problem'}
+
   /health:
     get:
       operationId: getHealth
@@ -669,6 +736,36 @@ components:
       schema: {const: 'true'}
 
   responses:
+    ClusterMap:
+      description: The cluster map, with every change made before this request. Its other fields may change between releases.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version, members, placements]
+            properties:
+              version: {type: integer}
+              members:
+                type: array
+                items:
+                  type: object
+                  required: [id, url, peer, zone, state]
+                  properties:
+                    id: {type: integer}
+                    url: {type: string}
+                    peer: {type: string}
+                    zone: {type: string}
+                    state: {enum: [JOINING, ACTIVE, DEAD, DRAINING, REMOVED]}
+              placements:
+                type: array
+                description: By shard.
+                items:
+                  type: object
+                  required: [members, goal]
+                  properties:
+                    members: {$ref: '#/components/schemas/NodeIds'}
+                    joining: {type: integer, description: The node that the shard is being copied to.}
+                    goal: {$ref: '#/components/schemas/NodeIds'}
     Account:
       description: The account.
       headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
@@ -721,6 +818,51 @@ components:
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
 
   schemas:
+    NodeIds: {type: array, items: {type: integer}}
+    Status:
+      type: object
+      required: [version, node, map_version, settled, nodes, shards, traffic, problems]
+      properties:
+        version: {type: string}
+        node: {type: integer, description: The node that answered.}
+        map_version: {type: integer}
+        settled: {type: boolean, description: Whether every node and replica and slot is in its place.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, url, zone, state, membership, payments_per_second, disk_bytes]
+            properties:
+              id: {type: integer}
+              url: {type: string}
+              zone: {type: string}
+              state: {enum: [up, catching_up, down]}
+              membership: {enum: [joining, active, dead, draining]}
+              version: {type: [string, 'null']}
+              payments_per_second: {type: integer}
+              disk_bytes: {type: integer}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [id, replicas, caught_up, goal, slots]
+            properties:
+              id: {type: integer}
+              leader: {type: [integer, 'null']}
+              replicas: {$ref: '#/components/schemas/NodeIds'}
+              caught_up: {$ref: '#/components/schemas/NodeIds'}
+              goal: {$ref: '#/components/schemas/NodeIds'}
+              slots: {type: integer}
+        open_exceptions: {type: [integer, 'null'], description: Unknown while some shard cannot be read.}
+        traffic:
+          type: object
+          description: Over the last few seconds. Each latency is that of the node where it is highest.
+          required: [payments_per_second, p50_ms, p99_ms]
+          properties:
+            payments_per_second: {type: integer}
+            p50_ms: {type: number}
+            p99_ms: {type: number}
+        problems: {type: array, items: {type: string}, description: Sentences for an operator. Empty if all is well.}
     AccountId: {type: string, pattern: '^[A-Za-z0-9_.-]{1,128}$'}
     Amount: {type: integer, minimum: 1, maximum: 9007199254740991}
     AmountOrZero: {type: integer, minimum: 0, maximum: 9007199254740991}

@@ -13,6 +13,7 @@
     </encoder>
   </appender>
   <logger name="org.payledger" level="${payledger.log.level:-info}"/>
+  <logger name="com.alipay" level="error"/>
   <root level="warn">
     <appender-ref ref="json"/>
   </root>

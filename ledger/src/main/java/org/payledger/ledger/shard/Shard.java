@@ -59,6 +59,7 @@ public final class Shard {
     private final Lookahead lookahead;
     private final MessageDigest sha256 = Hashes.sha256();
     private final Encoder replies = new Encoder(1 << 12);
+    private final Resends resends = new Resends();
     private @Nullable Cut cut;
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
@@ -91,13 +92,19 @@ public final class Shard {
 
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
     public byte[] apply(byte[] frame, boolean reply) {
+        return apply(frame, reply, Resends.NO_ID);
+    }
+
+    /** Applies a frame that may be delivered again under the same id, and must then get the same answers. */
+    public byte[] apply(byte[] frame, boolean reply, long deliveryId) {
+        resends.begin(deliveryId);
         Decoder in = new Decoder(frame);
         long stamp = Frames.open(in);
         if (stamp > header.clock) advanceTo(stamp);
         if (reply) Frames.start(replies);
         while (in.hasMore()) {
             for (Command command : lookahead.next(in)) {
-                Reply answer = apply(command);
+                Reply answer = resends.next(apply(command));
                 if (reply) Frames.REPLIES.write(replies, answer);
             }
         }

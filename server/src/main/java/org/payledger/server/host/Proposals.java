@@ -16,7 +16,7 @@ final class Proposals {
     /** The log. If it takes an entry, {@link #settled} must be called once that is committed or abandoned. */
     @FunctionalInterface
     interface Log {
-        boolean propose(List<byte[]> frames, List<Caller> callers);
+        boolean propose(List<Frame> frames, List<Caller> callers);
     }
 
     /** An entry takes frames until it has this size. It bounds how long a read waits behind one entry. */
@@ -29,7 +29,7 @@ final class Proposals {
     /** By then the gateway has given up on the frame. */
     static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private record Waiting(byte[] frame, Caller caller, long sinceNanos) {}
+    private record Waiting(Frame frame, Caller caller, long sinceNanos) {}
 
     private final Log log;
     private final LongSupplier nanos;
@@ -44,7 +44,7 @@ final class Proposals {
     }
 
     /** Queues a frame. Those that start new work go last, and are refused first. */
-    void offer(byte[] frame, boolean starts, Caller caller) {
+    void offer(Frame frame, boolean starts, Caller caller) {
         if (admit(new Waiting(frame, caller, nanos.getAsLong()), starts)) proposeDue();
         else
             caller.refuse(Refusal.OVERLOADED);
@@ -63,15 +63,15 @@ final class Proposals {
         Waiting oldest = starting.isEmpty() ? finishing.peek() : starting.peek();
         boolean backlog = oldest != null && waitingBytes > ENTRY_BYTES
                 && (next.sinceNanos() - oldest.sinceNanos() > BACKLOG_NANOS || waitingBytes > MAX_WAITING_BYTES / 2);
-        if ((starts && backlog) || waitingBytes + next.frame().length > MAX_WAITING_BYTES) return false;
+        if ((starts && backlog) || waitingBytes + next.frame().size() > MAX_WAITING_BYTES) return false;
         (starts ? starting : finishing).add(next);
-        waitingBytes += next.frame().length;
+        waitingBytes += next.frame().size();
         return true;
     }
 
     private void proposeDue() {
         for (List<Waiting> due = takeDue(); !due.isEmpty(); due = takeDue()) {
-            List<byte[]> frames = new ArrayList<>(due.size());
+            List<Frame> frames = new ArrayList<>(due.size());
             List<Caller> callers = new ArrayList<>(due.size());
             long now = nanos.getAsLong();
             for (Waiting waiting : due) {
@@ -97,8 +97,8 @@ final class Proposals {
             Waiting next = finishing.isEmpty() ? starting.poll() : finishing.poll();
             if (next == null) break;
             due.add(next);
-            size += next.frame().length;
-            waitingBytes -= next.frame().length;
+            size += next.frame().size();
+            waitingBytes -= next.frame().size();
         }
         if (!due.isEmpty()) inFlight++;
         return due;

@@ -74,10 +74,10 @@ public final class ShardHost {
     }
 
     /** Handles a frame as {@link Access} says. */
-    public void submit(Access access, byte[] frame, Caller caller) {
+    public void submit(Access access, Frame frame, Caller caller) {
         ShardState.Open open = state.ifOpen();
         if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
-        else if (access == Access.READ) read(frame, caller);
+        else if (access == Access.READ) read(frame.calls(), caller);
         else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
         else
             proposals.offer(frame, access == Access.START, caller);
@@ -146,7 +146,7 @@ public final class ShardHost {
         });
     }
 
-    private boolean propose(List<byte[]> frames, List<Caller> callers) {
+    private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsAmong(replica.status().members());
         if (now.isEmpty()) return false;
         byte[] entry = new Batch(now.getAsLong(), frames).encode();
@@ -178,8 +178,8 @@ public final class ShardHost {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
                 shard.begin(batch.clockMicros());
-                for (byte[] frame : batch.frames()) {
-                    byte[] reply = shard.apply(frame, callers != null);
+                for (Frame frame : batch.frames()) {
+                    byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());
                     if (callers != null) callers.get(answered++).reply(reply);
                 }
                 shard.end();

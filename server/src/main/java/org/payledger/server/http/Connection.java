@@ -148,8 +148,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void dispatch(Exchange exchange) {
+        Route route = exchange.endpoint.route();
+        // Operators and their probes must get through to a node that is overloaded.
+        if (route.permission() == Permission.ADMIN
+                || (route.permission() == Permission.PUBLIC && exchange.bodyLength() == 0)) {
+            loop.admission().force(exchange.reservedBytes);
+        } else if (!loop.admission().admit(exchange.reservedBytes, System.nanoTime())) {
+            throw Problem.overloaded("this node is taking requests faster than it can answer them");
+        }
+        exchange.admittedBytes = exchange.reservedBytes;
         Request request = new Request(exchange, exchange.takeBody(), loop);
-        guard.admit(exchange.endpoint.route(), request).whenComplete((response, failure) -> {
+        guard.admit(route, request).whenComplete((response, failure) -> {
             Response answer = failure == null ? response : Problem.of(failure).response();
             if (channel.eventLoop().inEventLoop()) {
                 answer(exchange, answer);
@@ -162,7 +171,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void answer(Exchange exchange, Response response) {
         exchange.response = response;
         release(exchange);
-        exchange.endpoint.record(response.status(), System.nanoTime() - exchange.startNanos);
+        long now = System.nanoTime();
+        if (exchange.admittedBytes > 0) loop.admission().finished(exchange.admittedBytes, now);
+        exchange.endpoint.record(response.status(), now - exchange.startNanos);
         sendSoon();
     }
 

@@ -28,6 +28,8 @@ final class Exchange {
     String parameter = "";
     /** The part of the loop's budget that this request holds. */
     int reservedBytes;
+    /** What {@link Admission} let in, which stays under way even if the caller goes. */
+    int admittedBytes;
     boolean keepAlive;
     boolean awaitsContinue;
     @Nullable

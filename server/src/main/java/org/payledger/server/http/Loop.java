@@ -12,6 +12,7 @@ final class Loop {
     private final int budgetBytes;
     private final Queue<Connection> answered = new ArrayDeque<>();
     private final Runnable sendAnswers = this::sendAnswers;
+    private final Admission admission = new Admission();
     private boolean sendScheduled;
     private int inFlightBytes;
 
@@ -27,6 +28,10 @@ final class Loop {
 
     Gateway gateway() {
         return gateway;
+    }
+
+    Admission admission() {
+        return admission;
     }
 
     /** May be stale when read from another thread. */

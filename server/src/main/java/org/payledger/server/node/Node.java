@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.DefaultEventLoop;
@@ -92,6 +95,10 @@ public final class Node implements AutoCloseable {
         maps = Maps.load(directory);
         var certificates = Certificates.load(directory, config);
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);
 
         var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
                 this::addressOf,

@@ -12,6 +12,7 @@ import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.server.host.Caller;
 import org.payledger.server.host.Caller.Refusal;
+import org.payledger.server.host.Frame;
 import org.payledger.server.host.ShardHost;
 
 /**
@@ -22,7 +23,7 @@ import org.payledger.server.host.ShardHost;
 public final class NetworkCourier implements Courier {
     private static final byte WHEN_LEADING = -1;
     private static final byte SUCCESS = -1;
-    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+    private static final int HEADER_BYTES = 1 + Integer.BYTES + Long.BYTES;
     private static final long LEADING_WAIT_MILLIS = 250;
     private static final Access[] ACCESSES = Access.values();
 
@@ -36,7 +37,7 @@ public final class NetworkCourier implements Courier {
     }
 
     @Override
-    public void deliver(int node, int shard, Access access, byte[] frame, Caller caller) {
+    public void deliver(int node, int shard, Access access, Frame frame, Caller caller) {
         if (node == network.self()) {
             ShardHost host = hosts.apply(shard);
             if (host == null) caller.refuse(Refusal.NOT_LEADER);
@@ -65,13 +66,14 @@ public final class NetworkCourier implements Courier {
             return host == null ? CompletableFuture.completedFuture(false) : host.whenLeading(LEADING_WAIT_MILLIS);
         }
         return network
-                .call(node, Service.SHARD, Lane.CONTROL, request(WHEN_LEADING, shard, new byte[0]),
+                .call(node, Service.SHARD, Lane.CONTROL, request(WHEN_LEADING, shard, new Frame(0, new byte[0])),
                         4 * LEADING_WAIT_MILLIS)
                 .handle((answer, failure) -> failure == null && answer[0] == SUCCESS);
     }
 
     private void answer(byte[] request, Network.Responder responder) {
         int shard = ByteBuffer.wrap(request).getInt(1);
+        long id = ByteBuffer.wrap(request).getLong(1 + Integer.BYTES);
         var caller = new Caller() {
             @Override
             public void reply(byte[] frame) {
@@ -91,11 +93,12 @@ public final class NetworkCourier implements Courier {
             });
         } else {
             deliver(network.self(), shard, ACCESSES[request[0]],
-                    Arrays.copyOfRange(request, HEADER_BYTES, request.length), caller);
+                    new Frame(id, Arrays.copyOfRange(request, HEADER_BYTES, request.length)), caller);
         }
     }
 
-    private static byte[] request(byte kind, int shard, byte[] frame) {
-        return ByteBuffer.allocate(HEADER_BYTES + frame.length).put(kind).putInt(shard).put(frame).array();
+    private static byte[] request(byte kind, int shard, Frame frame) {
+        return ByteBuffer.allocate(HEADER_BYTES + frame.size()).put(kind).putInt(shard).putLong(frame.id())
+                .put(frame.calls()).array();
     }
 }

@@ -2,6 +2,7 @@ package org.payledger.server.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.server.host.Caller;
+import org.payledger.server.host.Frame;
 import org.payledger.server.host.ShardHost;
 
 /**
@@ -33,6 +35,7 @@ public final class Port implements ShardPort {
     private final Leaders leaders;
     private final Map<Integer, Route> routes = new HashMap<>();
     private final SequencedSet<Route> watched = new LinkedHashSet<>();
+    private long lastId = new SecureRandom().nextLong();
     private boolean watching;
 
     /** The executor must have exactly one thread. */
@@ -47,7 +50,7 @@ public final class Port implements ShardPort {
 
     @Override
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
-        var delivery = new Delivery(routes.computeIfAbsent(shard, Route::new), access, frame);
+        var delivery = new Delivery(routes.computeIfAbsent(shard, Route::new), access, new Frame(++lastId, frame));
         delivery.route.add(delivery);
         return delivery.reply;
     }
@@ -92,7 +95,7 @@ public final class Port implements ShardPort {
         }
 
         void add(Delivery delivery) {
-            int size = delivery.frame.length;
+            int size = delivery.frame.size();
             if (size > ShardHost.MAX_FRAME_BYTES
                     || bytes + size > (delivery.access == Access.START ? ROUTE_BYTES / 2 : ROUTE_BYTES)) {
                 soon(() -> delivery.reply.completeExceptionally(overloaded()));
@@ -139,7 +142,7 @@ public final class Port implements ShardPort {
 
         boolean remove(Delivery delivery) {
             boolean removed = waiting.remove(delivery);
-            if (removed) bytes -= delivery.frame.length;
+            if (removed) bytes -= delivery.frame.size();
             return removed;
         }
 
@@ -152,13 +155,13 @@ public final class Port implements ShardPort {
     private final class Delivery {
         private final Route route;
         private final Access access;
-        private final byte[] frame;
+        private final Frame frame;
         private final long sinceNanos = System.nanoTime();
         private final CompletableFuture<byte[]> reply = new CompletableFuture<>();
         private int sentTo = Leaders.UNKNOWN;
         private int attempts;
 
-        Delivery(Route route, Access access, byte[] frame) {
+        Delivery(Route route, Access access, Frame frame) {
             this.route = route;
             this.access = access;
             this.frame = frame;

@@ -20,7 +20,8 @@ class ProposalsTest {
     private boolean leading = true;
     private long nanos;
     private final Proposals proposals = new Proposals(
-            (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame[0]).toList()), () -> nanos);
+            (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
+            () -> nanos);
 
     @Test
     void proposesAtOnceWhenIdleAndGathersWhileBusyWithFinishingWorkFirst() {
@@ -79,7 +80,7 @@ class ProposalsTest {
 
     @Test
     void readsItsOwnEntriesAndRefusesAnUnknownFormat() {
-        var batch = new Batch(42, List.of(new byte[]{1, 2}, new byte[0], new byte[]{3}));
+        var batch = new Batch(42, List.of(new Frame(-1, new byte[]{1, 2}), new Frame(5, new byte[0])));
         byte[] entry = batch.encode();
         assertThat(Batch.decode(ByteBuffer.wrap(entry))).usingRecursiveComparison().isEqualTo(batch);
         entry[0] = 9;
@@ -87,9 +88,7 @@ class ProposalsTest {
     }
 
     private void offer(int name, int size, boolean starts) {
-        byte[] frame = new byte[size];
-        frame[0] = (byte) name;
-        proposals.offer(frame, starts, new Caller() {
+        proposals.offer(new Frame(name, new byte[size]), starts, new Caller() {
             @Override
             public void reply(byte[] replies) {
                 throw new AssertionError("only the state machine replies");

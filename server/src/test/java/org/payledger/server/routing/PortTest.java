@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.server.host.Caller;
+import org.payledger.server.host.Frame;
 
 @Timeout(60)
 class PortTest {
@@ -26,7 +27,7 @@ class PortTest {
     private volatile int leader = 1;
     private final Port port = new Port(thread, new Leaders(new Courier() {
         @Override
-        public void deliver(int node, int shard, Access access, byte[] frame, Caller caller) {
+        public void deliver(int node, int shard, Access access, Frame frame, Caller caller) {
             attempts.add(new Attempt(node, caller));
         }
 
