@@ -60,6 +60,11 @@ final class Driver implements Traffic.Meter {
     }
 
     @Override
+    public void earlyReplay() {
+        tally.earlyReplays++;
+    }
+
+    @Override
     public void answered(Kind kind, long dueNanos) {
         long nowNanos = System.nanoTime();
         outstanding--;

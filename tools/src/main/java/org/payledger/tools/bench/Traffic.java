@@ -32,6 +32,8 @@ final class Traffic {
     interface Meter {
         void sent(Kind kind);
 
+        void earlyReplay();
+
         void answered(Kind kind, long dueNanos);
     }
 
@@ -117,8 +119,10 @@ final class Traffic {
         });
     }
 
-    private static boolean isFirstSuccess(Answer answer) {
-        return answer.status() == 201 && (answer.resent() || !answer.replayed());
+    /** A node that sends a request on to a new leader may find it applied, and then marks its first answer a replay. */
+    private boolean isFirstSuccess(Answer answer) {
+        if (answer.replayed() && !answer.resent()) meter.earlyReplay();
+        return answer.status() == 201;
     }
 
     private String json(Payment payment, String customerId, String merchantId) {

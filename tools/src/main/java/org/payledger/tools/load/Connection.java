@@ -28,6 +28,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final NodePool pool;
     private final ArrayDeque<Attempt> sent = new ArrayDeque<>(2);
+    /** When the oldest unanswered request was written, or the answer before it came. */
+    private long progressNanos;
     private boolean abandoned;
     private int status;
     private boolean replayed;
@@ -45,10 +47,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     boolean waitsSince(long nanos) {
-        return !sent.isEmpty() && sent.element().startNanos() - nanos < 0;
+        return !sent.isEmpty() && progressNanos - nanos < 0;
     }
 
     void write(Queue<Attempt> waiting, int count, byte[] commonHeaders) {
+        if (sent.isEmpty()) progressNanos = System.nanoTime();
         ByteBuf out = channel.alloc().ioBuffer(count * (HEAD_BYTES + waiting.element().request().body().length));
         for (int i = 0; i < count; i++) {
             Attempt attempt = waiting.remove();
@@ -84,6 +87,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (part instanceof LastHttpContent) {
             Attempt attempt = sent.remove();
+            if (!sent.isEmpty()) progressNanos = System.nanoTime();
             pool.answered(this, keepAlive);
             byte[] whole = length == body.length ? body : Arrays.copyOf(body, length);
             attempt.done().accept(new Response(status, replayed, whole, attempt.number()));

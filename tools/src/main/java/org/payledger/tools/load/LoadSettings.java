@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiKey sent as the bearer token, if given
  * @param connections the most connections to each node; they open as the load needs them
  * @param pipeline the most requests in flight on one connection
- * @param timeout how long one attempt may take, its wait for a connection included
+ * @param timeout how long an attempt may wait for a connection, and then for its answer
  * @param trusted a PEM file of the certificates to trust for https, or null for the system's
  */
 public record LoadSettings(List<URI> urls, @Nullable String apiKey, int connections, int pipeline, Duration timeout,
