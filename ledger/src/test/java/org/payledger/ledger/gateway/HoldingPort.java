@@ -1,0 +1,50 @@
+package org.payledger.ledger.gateway;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.protocol.Frames;
+
+/** A port that keeps one chosen frame back, so that a test can decide what happens before it arrives. */
+final class HoldingPort implements ShardPort {
+    private final ShardPort port;
+    private Predicate<Object> wanted = _ -> false;
+    private int wantedShard;
+    private CompletableFuture<Runnable> held = new CompletableFuture<>();
+
+    HoldingPort(ShardPort port) {
+        this.port = port;
+    }
+
+    /** Holds the next frame to a shard whose first message matches. The future gives what lets it go. */
+    CompletableFuture<Runnable> hold(int shard, Predicate<Object> message) {
+        wantedShard = shard;
+        wanted = message;
+        held = new CompletableFuture<>();
+        return held;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+        Decoder in = new Decoder(frame);
+        Frames.open(in);
+        Object first = access == Access.READ ? Frames.QUERIES.read(in) : Frames.COMMANDS.read(in);
+        if (held.isDone() || shard != wantedShard || !wanted.test(first)) return port.send(shard, access, frame);
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        CompletableFuture<Runnable> holder = held;
+        // After a pause, so that the frames that were sent with it have arrived.
+        port.after(20, () -> holder.complete(() -> released.complete(true)));
+        wanted = _ -> false;
+        return released.thenCompose(_ -> port.send(shard, access, frame));
+    }
+
+    @Override
+    public void soon(Runnable task) {
+        port.soon(task);
+    }
+
+    @Override
+    public void after(long delayMillis, Runnable task) {
+        port.after(delayMillis, task);
+    }
+}

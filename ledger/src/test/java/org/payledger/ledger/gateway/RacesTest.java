@@ -1,0 +1,123 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+
+/** Interleavings that give a wrong answer without one particular rule, and that random schedules rarely reach. */
+final class RacesTest extends LedgerScript {
+    private final HoldingPort port = new HoldingPort(world.newPort());
+    private final Gateway slow = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
+    private final String shop = merchant(0);
+    private final String two = customer(2, 1000);
+    private final String three = customer(3, 1000);
+
+    @Test
+    void aPayoutIsNotRefusedThoughBothReadsMissFundsThatWereAlwaysThere() {
+        applied(payment(two, shop, 1, 1));
+        Recorded first = applied(payment(three, shop, 100, 0));
+        CompletableFuture<Runnable> gather = port.hold(3, Command.Gather.class::isInstance);
+        CompletableFuture<Outcome<Recorded>> payout = slow.submit("payout", transfer(shop, "funding:USD", 100));
+
+        Runnable release = world.await(gather);
+        Recorded second = replace(first, two);
+        CompletableFuture<Runnable> read = port.hold(2, Query.PartOf.class::isInstance);
+        release.run();
+        release = world.await(read);
+        replace(second, three);
+        release.run();
+
+        assertThat(world.await(payout)).isInstanceOf(Outcome.Applied.class);
+    }
+
+    @Test
+    void aReadDoesNotHoldADebitWithoutTheCreditThatPaidForIt() {
+        Recorded paid = applied(payment(three, shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 100));
+        CompletableFuture<Runnable> part = port.hold(3, Query.PartOf.class::isInstance);
+        CompletableFuture<Optional<AccountView>> read = slow.account(shop);
+        Runnable release = world.await(part);
+        applied(transfer("funding:USD", shop, 100));
+        notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        release.run();
+        assertThat(world.await(read).orElseThrow().balance()).isZero();
+    }
+
+    @Test
+    void aStepTwoOlderThanItsResultIsNotToldThatItExpired() {
+        CompletableFuture<Runnable> execute = port.hold(2, Command.Execute.class::isInstance);
+        CompletableFuture<Outcome<Recorded>> late = slow.submit(keyOn(1), payment(two, shop, 100, 0));
+        Runnable release = world.await(execute);
+        value(submit(keyOn(1), payment(two, shop, 100, 0)));
+        world.pass(33 * DAY);
+        release.run();
+        assertThatThrownBy(() -> world.await(late)).isInstanceOf(Unavailable.class);
+        assertThat(balance(two)).isEqualTo(900);
+    }
+
+    @Test
+    void aLateOpeningDoesNotPostToAFrozenPart() {
+        CompletableFuture<Runnable> opening = port.hold(2,
+                message -> message instanceof Command.Execute execute && !execute.aids().isEmpty());
+        CompletableFuture<Outcome<Recorded>> late = slow.submit("late", payment(two, shop, 100, 0));
+        Runnable release = world.await(opening);
+        applied(payment(two, shop, 10, 0));
+        sweepAfter(LedgerRules.defaults(1).idleMicros());
+        release.run();
+        value(world.await(late));
+        assertThat(balance(shop)).isEqualTo(110);
+    }
+
+    @Test
+    void countersFromBeforeAPartWasTheHomeMakeNoRights() {
+        applied(payment(two, shop, 100, 0));
+        CompletableFuture<Runnable> yielded = port.hold(0, message -> message instanceof Command.Execute execute
+                && execute.aids().stream().anyMatch(Aid.Yield.class::isInstance));
+        CompletableFuture<Outcome<Recorded>> late = slow.submit("late", transfer(shop, "funding:USD", 100));
+        Runnable release = world.await(yielded);
+
+        int slot = SlotMap.slotOf(shop);
+        world.await(gateway.moveSlots(slot, slot + 1, 2));
+        Gateway informed = new Gateway(world.newPort(), LedgerRules.defaults(1),
+                () -> SlotMap.even(4).assign(slot, slot + 1, 2));
+        value(world.await(informed.submit("payout", transfer(shop, "funding:USD", 100))));
+        world.await(gateway.moveSlots(slot, slot + 1, 0));
+        release.run();
+
+        assertThat(reason(world.await(late))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+    }
+
+    @Test
+    void aPartWithRightsMayNotSpendThemWhileItsHomeHasDebt() {
+        Recorded first = applied(payment(two, shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 100));
+        notify(first, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        Recorded second = applied(payment(three, shop, 120, 0));
+        assertThat(reason(submit(new Order.Refund(second.id(), "", 21, Metadata.NONE))))
+                .isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        applied(new Order.Refund(second.id(), "", 20, Metadata.NONE));
+        assertThat(List.of(balance(shop), balance("owed:" + shop))).containsExactly(0L, 0L);
+    }
+
+    /** Moves the shop's 100 to another customer's shard, without its balance ever falling below that. */
+    private Recorded replace(Recorded payment, String customer) {
+        Recorded next = applied(payment(customer, shop, 100, 0));
+        notify(payment, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        return next;
+    }
+}
