@@ -60,11 +60,6 @@ final class Driver implements Traffic.Meter {
     }
 
     @Override
-    public void earlyReplay() {
-        tally.earlyReplays++;
-    }
-
-    @Override
     public void answered(Kind kind, long dueNanos) {
         long nowNanos = System.nanoTime();
         outstanding--;

@@ -16,11 +16,9 @@ import org.payledger.tools.cli.Output;
  * @param latencies one row for each kind of request, payments first, and a last one for all together
  * @param unsent payments that were due but never sent, because the cluster was too far behind
  * @param resent requests sent again after a lost connection, a timeout, a 429 or a 503, warm-up included
- * @param earlyReplays requests sent once whose answer was marked as a replay; only a change of leader causes them
  * @param serverCpuMicros for each payment, over all nodes and with the rest of the mix included
  */
 record StepReport(int offered, long seconds, long paymentsPerSecond, List<Latency> latencies, long unsent, long resent,
-        long earlyReplays,
         @Nullable Double serverCpuMicros, @Nullable Double generatorCpuMicros) {
     record Latency(String request, long count, double p50Ms, double p90Ms, double p99Ms, double p999Ms, double maxMs) {
         static Latency of(String request, Histogram micros) {
@@ -40,8 +38,7 @@ record StepReport(int offered, long seconds, long paymentsPerSecond, List<Latenc
         latencies.add(Latency.of("all", tally.overall()));
         return new StepReport(step.rate(), step.measured().toSeconds(),
                 tally.payments * 1000 / step.measured().toMillis(), latencies,
-                tally.unsent, tally.resends, tally.earlyReplays,
-                microsEach(before.servers(), after.servers(), tally.payments),
+                tally.unsent, tally.resends, microsEach(before.servers(), after.servers(), tally.payments),
                 microsEach(before.generator(), after.generator(), tally.payments));
     }
 
@@ -68,7 +65,6 @@ record StepReport(int offered, long seconds, long paymentsPerSecond, List<Latenc
                 paymentsPerSecond,
                 latencies.getFirst().p50Ms(), latencies.getFirst().p99Ms(), latencies.getLast().maxMs())
                 + (unsent > 0 ? ", " + unsent + " never sent" : "") + (resent > 0 ? ", " + resent + " resent" : "")
-                + (earlyReplays > 0 ? ", " + earlyReplays + " first answers marked as replays" : "")
                 + (serverCpuMicros == null ? "" : ", server CPU " + serverCpuMicros + " us/payment")
                 + (generatorCpuMicros == null ? "" : ", own CPU " + generatorCpuMicros + " us/payment");
     }

@@ -16,7 +16,6 @@ final class Tally {
     /** Payments that were due but never sent, because too many were outstanding. */
     long unsent;
     long resends;
-    long earlyReplays;
 
     Tally(long fromNanos, long untilNanos) {
         this.fromNanos = fromNanos;
@@ -51,6 +50,5 @@ final class Tally {
         payments += other.payments;
         unsent += other.unsent;
         resends += other.resends;
-        earlyReplays += other.earlyReplays;
     }
 }

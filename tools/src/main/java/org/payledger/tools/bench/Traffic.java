@@ -32,8 +32,6 @@ final class Traffic {
     interface Meter {
         void sent(Kind kind);
 
-        void earlyReplay();
-
         void answered(Kind kind, long dueNanos);
     }
 
@@ -119,10 +117,8 @@ final class Traffic {
         });
     }
 
-    /** A node that sends a request on to a new leader may find it applied, and then marks its first answer a replay. */
-    private boolean isFirstSuccess(Answer answer) {
-        if (answer.replayed() && !answer.resent()) meter.earlyReplay();
-        return answer.status() == 201;
+    private static boolean isFirstSuccess(Answer answer) {
+        return answer.status() == 201 && (answer.resent() || !answer.replayed());
     }
 
     private String json(Payment payment, String customerId, String merchantId) {
