@@ -1,0 +1,44 @@
+# Hot accounts: sub-accounts and spending rights
+
+## Problem
+
+Every payment credits one fee account, and a flash sale sends 6,000 a second to one merchant. On PostgreSQL, one fee row
+held the whole system to 641-691 payments/s, against 10,195-12,248 with the hot rows split
+([existing-project](existing-project.md)). With shards it is worse, since the merchant and fee accounts would also live
+on other machines than the payer.
+
+## Options
+
+| option | a payment | a read of a busy merchant | why not |
+|---|---|---|---|
+| Two-phase commit over three shards | 3 shards, 2 rounds each | 1 shard | The fee account's shard is in every payment |
+| Debit now, credit later by message | 1 shard, then 2 more writes | 1 shard, but stale | Breaks "a read reflects every acknowledged payment", and snapshots need an in-transit account |
+| Split only accounts above a threshold | either | either | Two posting paths, and a threshold that a flash sale crosses before anyone reacts |
+| **A part on every shard that posts** | 1 shard | its span | Chosen |
+
+The rejected options were ruled out by the promises or by the figures above, and were not built.
+
+## Choice
+
+Entries never cross a shard. Debits need spending rights, which do move. The price is paid by reads of widely split
+accounts and by payouts, which are a tenth of the traffic or less. Retiring idle parts bounds it for quiet merchants.
+
+Three things differ from the design that we started with:
+
+- **Shards never call each other.** The gateway carries counters between them. A shard is then a pure function of its
+  log, with no timers or outbox to replicate, and a coordinator's crash is just a lost message.
+- **Built-in accounts join spans like any other.** They were to be "open on every shard". That needs an agreed list of
+  shards, which growth makes wrong. Joining costs one round for each shard and currency, once.
+- **The home does not queue an account's requests.** Racing debits each gather for themselves.
+
+## Wrong guesses
+
+- **An absolute target makes a gather idempotent, so it must be better.** Worked through before it was built: N racing
+  payouts all compute the same target, so one wins each round. A gather now takes "up to this much more". Repeating it
+  only moves extra rights home. 300 racing payouts of a merchant on four shards end with exactly the 100 that fit.
+- **Collecting enough means that no second read is needed.** When a part asks its home for rights, the home's gather can
+  take them from that very part, count them as enough, and give them back, for ever. The first simulation run failed 273
+  of 2,000 seeds on this. Every gather after the first now does the double read.
+- **An incoherent read can fall back to a read as of one instant.** The past holds balances, but not holds or debt, so
+  `available` mixed two instants. The independent check found this by reading the code. The gateway now reads again, and
+  in the end answers "retry".
