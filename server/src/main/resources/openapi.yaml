@@ -681,6 +681,23 @@ paths:
                 count: {type: integer, minimum: 1, maximum: 4096}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
+
+  /v1/verifications:
+    post:
+      operationId: startVerification
+      summary: Start a check of every transaction, balance and key on every replica (admin)
+      description: If this node is running one already, that one is returned.
+      responses:
+        '202': {$ref: '#/components/responses/Verification'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/verifications/{id}:
+    get:
+      operationId: getVerification
+      summary: Follow a verification (admin)
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {$ref: '#/components/responses/Verification'}
         default: {$ref: '#/components/responses/Problem'}
 
   /health:
@@ -812,6 +829,32 @@ components:
                     status: {type: integer}
                     replayed: {type: boolean}
                     body: {type: object}
+    Verification:
+      description: The ledger is correct if the stage is `done` and both lists are empty.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, stage, replicas, records, sub_accounts, keys, findings, unchecked]
+            properties:
+              id: {type: string}
+              stage: {enum: [replicas, keys, done]}
+              replicas: {type: integer}
+              records: {type: integer}
+              sub_accounts: {type: integer}
+              keys: {type: integer}
+              findings:
+                type: array
+                items:
+                  type: object
+                  required: [kind, node, shard, subject, detail]
+                  properties:
+                    kind: {enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable]}
+                    node: {type: integer}
+                    shard: {type: integer}
+                    subject: {type: string}
+                    detail: {type: string}
+              unchecked: {type: array, items: {type: string}, description: 'What could not be checked, and why.'}
     Problem:
       description: An RFC 9457 problem document. A 429 or 503 comes with `Retry-After`.
       headers: {Idempotent-Replayed: {$ref: '#/components/headers/Idempotent-Replayed'}}
@@ -1053,7 +1096,8 @@ components:
         code:
           enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, too_large, insufficient_funds,
                  account_not_found, payment_not_found, transaction_not_found, hold_not_found, exception_not_found,
-                 api_key_not_found, currency_mismatch, wrong_account_kind, idempotency_key_expired,
+                 api_key_not_found, verification_not_found,
+                 currency_mismatch, wrong_account_kind, idempotency_key_expired,
                  idempotency_key_reused, account_exists, already_reversed, not_reversible, refund_exceeds_payment,
                  refund_exists, hold_ended, capture_exceeds_hold, last_admin_key, too_many_api_keys, overloaded,
                  unavailable]

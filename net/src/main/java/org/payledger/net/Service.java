@@ -9,5 +9,7 @@ public enum Service {
     /** Frames for a shard's leader. */
     SHARD,
     /** Clocks, the cluster map and the state of nodes. */
-    CLUSTER
+    CLUSTER,
+    /** Comparing replicas, and verifying the ledger. */
+    AUDIT
 }

@@ -25,6 +25,7 @@ import org.payledger.tools.money.ReverseCommand;
 import org.payledger.tools.money.TransferCommand;
 import org.payledger.tools.processor.ProcessorCommand;
 import org.payledger.tools.reconcile.ReconcileCommand;
+import org.payledger.tools.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
         ExceptionsCommand.class,
         SnapshotCommand.class,
         ExportCommand.class,
+        VerifyCommand.class,
         KeysCommand.class,
         BenchCommand.class,
         ChaosCommand.class,

@@ -21,6 +21,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -119,6 +120,16 @@ public final class Gateway {
 
     public CompletableFuture<Optional<AccountView>> account(String id) {
         return spans.account(id);
+    }
+
+    /** What an account's home holds now, for the audit. */
+    public CompletableFuture<Optional<HomeView>> home(String id) {
+        return spans.home(id, 0);
+    }
+
+    /** What one other shard holds of an account now, for the audit. */
+    public CompletableFuture<Reply.Part> part(int shard, String id) {
+        return calls.read(shard, new Query.PartOf(id)).thenApply(Reply.Part.class::cast);
     }
 
     /** Empty if the account did not exist then. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.server.audit.Finding;
 
 /**
  * The body of {@code GET /v1/status}: the map, joined with what the nodes report.
@@ -20,7 +21,7 @@ import org.payledger.consensus.ReplicaStatus.Phase;
  */
 public record ClusterStatus(String version, int node, long mapVersion, boolean settled, List<Node> nodes,
         List<Shard> shards,
-        @Nullable Long openExceptions, Traffic traffic, List<String> problems) {
+        @Nullable Long openExceptions, Traffic traffic, Audit audit, List<String> problems) {
     private static final long WILD_CLOCK_MICROS = 5_000_000;
 
     /**
@@ -37,6 +38,9 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
     /** The rate is the whole cluster's. Each latency is that of the node where it is highest. */
     public record Traffic(long paymentsPerSecond, double p50Ms, double p99Ms) {}
 
+    /** The lag is that of the replica whose audit is furthest behind. Each finding is a sentence. */
+    public record Audit(double lagSeconds, List<String> findings) {}
+
     static ClusterStatus of(ClusterMap map, NodeReport own, long clockMicros, List<NodeReport> reports,
             @Nullable Long openExceptions) {
         Map<Integer, NodeReport> byNode = reports.stream().collect(toMap(NodeReport::node, report -> report));
@@ -49,8 +53,11 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
         var traffic = new Traffic(reports.stream().mapToLong(NodeReport::paymentsPerSecond).sum(),
                 reports.stream().mapToLong(NodeReport::p50Micros).max().orElse(0) / 1000.0,
                 reports.stream().mapToLong(NodeReport::p99Micros).max().orElse(0) / 1000.0);
+        var audit = new Audit(reports.stream().mapToLong(report -> report.audit().lagMillis()).max().orElse(0) / 1000.0,
+                reports.stream().flatMap(report -> report.audit().findings().stream()).map(Finding::sentence).toList());
+        if (!audit.findings().isEmpty()) problems.add("The audit has findings.");
         return new ClusterStatus(own.version(), own.node(), map.version(), map.isSettled(), nodes, shards,
-                openExceptions, traffic, problems);
+                openExceptions, traffic, audit, problems);
     }
 
     private static Node node(Member member, @Nullable NodeReport report, long clockMicros, List<String> problems) {

@@ -3,11 +3,12 @@ package org.payledger.server.cluster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.server.audit.AuditStatus;
 
 /** What a node says of itself. The traffic is what it took from clients in the last few seconds. */
 public record NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond,
         long p50Micros,
-        long p99Micros, List<Replica> replicas) {
+        long p99Micros, List<Replica> replicas, AuditStatus audit) {
     /** One replica on the node. */
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem) {}
 }

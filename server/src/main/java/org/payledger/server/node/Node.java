@@ -35,6 +35,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.net.Address;
 import org.payledger.net.NettyNetwork;
 import org.payledger.server.api.ApiServer;
+import org.payledger.server.audit.Auditor;
 import org.payledger.server.cluster.Caretaker;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
@@ -83,6 +84,7 @@ public final class Node implements AutoCloseable {
     private final Leaders leaders;
     private final Gossip gossip;
     private final Caretaker caretaker;
+    private final Auditor auditor;
     private final ApiServer api;
     private volatile boolean stopping;
 
@@ -122,9 +124,12 @@ public final class Node implements AutoCloseable {
         var upkeep = keep(new Upkeep(hosts, background));
         started.push(() -> await(upkeep.checkpoint(), LAST_CHECKPOINT_MILLIS));
 
+        auditor = keep(new Auditor(new AuditSite(maps, hosts, background), network, registry));
+
         var census = new Census(network, this::report);
         var routes = new Routes();
         new ClusterApi(cluster, census, background).addTo(routes);
+        auditor.addTo(routes);
         Console.addTo(routes);
         InstantSource clusterTime = () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS);
         keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
@@ -180,7 +185,8 @@ public final class Node implements AutoCloseable {
         var traffic = api.traffic();
         return new NodeReport(config.node(), VERSION, isReady(), clock.ownMicros(),
                 Math.round(traffic.paymentsPerSecond()),
-                Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas);
+                Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas,
+                auditor.status());
     }
 
     private Gateway gatewayOn(ScheduledExecutorService thread) {

@@ -1,5 +1,8 @@
 package org.payledger.server.api;
 
+import java.time.Duration;
+import java.util.function.IntFunction;
+import org.payledger.ledger.store.Store;
 import io.netty.channel.EventLoop;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -17,22 +20,29 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.MemoryStore;
 
-/** Real shards with no replication, network or disk. */
+/** Real shards with no consensus or network. */
 public final class MemoryLedger {
-    private final LedgerRules rules = LedgerRules.defaults(42);
+    public static final LedgerRules RULES = LedgerRules.defaults(42);
+
     private final SlotMap slots;
-    private final List<MemoryStore> stores;
-    private final List<Shard> shards;
+    private final List<List<Shard>> shards;
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
+    private long aheadMicros;
 
     public MemoryLedger(int shardCount) {
-        slots = SlotMap.even(shardCount);
-        stores = IntStream.range(0, shardCount).mapToObj(_ -> new MemoryStore()).toList();
-        shards = IntStream.range(0, shardCount).mapToObj(i -> new Shard(i, rules, slots, stores.get(i))).toList();
+        this(shardCount, _ -> List.of(new MemoryStore()));
     }
 
-    public List<MemoryStore> stores() {
-        return stores;
+    /** Each shard has a replica on each of its stores. The first answers. Hold this object's lock to use a store. */
+    public MemoryLedger(int shardCount, IntFunction<List<? extends Store>> stores) {
+        slots = SlotMap.even(shardCount);
+        shards = IntStream.range(0, shardCount)
+                .mapToObj(i -> stores.apply(i).stream().map(store -> new Shard(i, RULES, slots, store)).toList()).toList();
+    }
+
+    /** Moves the clock forward. */
+    public synchronized void skip(Duration time) {
+        aheadMicros += time.toNanos() / 1000;
     }
 
     /** The shards that refuse every frame. Change it freely. */
@@ -56,16 +66,19 @@ public final class MemoryLedger {
             public void after(long delayMillis, Runnable task) {
                 loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
             }
-        }, rules, () -> slots);
+        }, RULES, () -> slots);
     }
 
     private synchronized byte[] deliver(int number, ShardPort.Access access, byte[] frame) {
         if (down.contains(number)) throw new Unavailable("shard " + number + " is down", false);
-        Shard shard = shards.get(number);
-        if (access == ShardPort.Access.READ) return shard.read(frame);
-        shard.begin(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-        byte[] reply = shard.apply(frame, true);
-        shard.end();
+        if (access == ShardPort.Access.READ) return shards.get(number).getFirst().read(frame);
+        long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + aheadMicros;
+        byte[] reply = {};
+        for (Shard replica : shards.get(number).reversed()) {
+            replica.begin(now);
+            reply = replica.apply(frame, true);
+            replica.end();
+        }
         return reply;
     }
 }

@@ -48,6 +48,10 @@ public final class StatusCommand implements Callable<Integer> {
                 traffic.path("payments_per_second").asLong(),
                 traffic.path("p50_ms").asDouble(), traffic.path("p99_ms").asDouble(),
                 exceptions.isNumber() ? exceptions : "unknown");
+        JsonNode audit = status.path("audit");
+        output.out().printf("The audit is %.1f s behind. Findings: %d.%n", audit.path("lag_seconds").asDouble(),
+                audit.path("findings").size());
+        audit.path("findings").forEach(finding -> output.out().println("Finding: " + finding.asString()));
         if (!status.path("settled").asBoolean()) output.out().println("The cluster is changing shape.");
         status.path("problems").forEach(problem -> output.out().println("Problem: " + problem.asString()));
     }

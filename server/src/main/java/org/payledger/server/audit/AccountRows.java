@@ -1,0 +1,23 @@
+package org.payledger.server.audit;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.shard.AccountRow;
+
+/** Decodes the rows of accounts, where one that makes no sense is a finding and not a failure. */
+final class AccountRows {
+    static final Codec<AccountRow> ROW = Codec.of(AccountRow.class);
+    static final Codec<AccountRow.Span> SPAN = Codec.of(AccountRow.Span.class);
+
+    private AccountRows() {}
+
+    static <T> @Nullable T decode(Codec<T> codec, String account, byte @Nullable [] bytes, Findings findings) {
+        try {
+            return bytes == null ? null : codec.decode(bytes);
+        } catch (MalformedException e) {
+            findings.addAccount(Finding.Kind.UNREADABLE, account, "has a row that cannot be decoded");
+            return null;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package org.payledger.server.audit;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.payledger.ledger.model.Ids;
+import org.payledger.net.Network;
+import org.payledger.server.http.Routes;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.StoreView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's audit: one thread watches and scrubs its replicas, and another compares them with their peers. */
+public final class Auditor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+    private static final Duration ROUND = Duration.ofSeconds(1);
+    private static final Duration COMPARISON = Duration.ofSeconds(5);
+    /** Of each round, for all of the node's replicas: 2% of one core. */
+    private static final Duration SCRUB_BUDGET = Duration.ofMillis(20);
+
+    private final Site site;
+    private final Peers peers;
+    private final Desk desk;
+    private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
+    private final Set<String> logged = new HashSet<>();
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final ScheduledExecutorService rounds = thread("audit");
+    private final ScheduledExecutorService comparisons = thread("audit-peers");
+    private final Counter records;
+    private final Counter scrubs;
+    private final Counter auditSeconds;
+    private final Counter scrubSeconds;
+
+    public Auditor(Site site, Network network, MeterRegistry registry) {
+        this.site = site;
+        peers = new Peers(network);
+        desk = new Desk(site, peers, shard -> watch(shard).findings());
+        Gauge.builder("payledger.audit.lag", () -> status().lagMillis() / 1000.0).baseUnit("seconds")
+                .description("How far the audit of this node's replicas is behind").register(registry);
+        Gauge.builder("payledger.audit.findings", () -> status().findings().size())
+                .description("What the audit has found wrong on this node").register(registry);
+        records = Counter.builder("payledger.audit.records").description("New records audited").register(registry);
+        scrubs = Counter.builder("payledger.audit.scrubs").description("Scrubs completed").register(registry);
+        auditSeconds = cpu(registry, "audit");
+        scrubSeconds = cpu(registry, "scrub");
+        rounds.scheduleWithFixedDelay(this::round, ROUND.toMillis(), ROUND.toMillis(), TimeUnit.MILLISECONDS);
+        comparisons.scheduleWithFixedDelay(this::compare, COMPARISON.toMillis(), COMPARISON.toMillis(),
+                TimeUnit.MILLISECONDS);
+    }
+
+    public void addTo(Routes routes) {
+        new VerifyRoutes(desk, peers).addTo(routes);
+    }
+
+    public AuditStatus status() {
+        long lagNanos = watches.values().stream().mapToLong(Watch::lagNanos).max().orElse(0);
+        return new AuditStatus(TimeUnit.NANOSECONDS.toMillis(lagNanos),
+                watches.values().stream().flatMap(watch -> watch.allFindings().stream()).toList());
+    }
+
+    /** Returns at once. Views that are still open keep their files until their readers stop. */
+    @Override
+    public void close() {
+        desk.close();
+        comparisons.shutdown();
+        rounds.execute(() -> watches.values().forEach(Watch::close));
+        rounds.shutdown();
+    }
+
+    private Watch watch(int shard) {
+        return watches.computeIfAbsent(shard,
+                _ -> new Watch(site, new Findings(peers.self(), shard, new Ids(site.rules()))));
+    }
+
+    private void round() {
+        List<Integer> shards = site.localShards();
+        watches.keySet().stream().filter(shard -> !shards.contains(shard)).toList().forEach(this::forget);
+        for (int shard : shards) {
+            try {
+                audit(shard, SCRUB_BUDGET.toNanos() / shards.size());
+            } catch (CompletionException | Unchecked notCaughtUp) {
+                watch(shard).close();
+            } catch (DamagedStore damage) {
+                LOG.error("The audit found shard {} damaged", shard, damage);
+                site.halt(shard, damage);
+                forget(shard);
+            } catch (RuntimeException e) {
+                watch(shard).close();
+                watch(shard).findings().add(Finding.Kind.UNREADABLE, "the store", "stopped the audit: " + e);
+            }
+        }
+        for (Finding finding : status().findings()) {
+            if (logged.add(finding.kind() + " " + finding.shard() + " " + finding.subject())) {
+                LOG.atError().addKeyValue("shard", finding.shard()).log("Audit finding. {}", finding.sentence());
+            }
+        }
+        desk.dropAbandoned();
+    }
+
+    private void audit(int shard, long scrubNanos) {
+        long takenNanos = System.nanoTime();
+        Watch watch = watch(shard);
+        StoreView view = site.view(shard).join();
+        long start = threads.getCurrentThreadCpuTime();
+        records.increment((double) watch.round(view, takenNanos));
+        long middle = threads.getCurrentThreadCpuTime();
+        if (watch.scrub(scrubNanos)) scrubs.increment();
+        auditSeconds.increment((middle - start) / 1e9);
+        scrubSeconds.increment((threads.getCurrentThreadCpuTime() - middle) / 1e9);
+    }
+
+    private void forget(int shard) {
+        Watch watch = watches.remove(shard);
+        if (watch != null) watch.close();
+    }
+
+    private void compare() {
+        watches.forEach((shard, watch) -> {
+            try (StoreView view = site.view(shard).join()) {
+                watch.compareWith(peers, view);
+            } catch (RuntimeException e) {
+                LOG.debug("Could not compare shard {} with its peers", shard, e);
+            }
+        });
+    }
+
+    private static Counter cpu(MeterRegistry registry, String work) {
+        return Counter.builder("payledger.audit.cpu").baseUnit("seconds").description("Processor time used")
+                .tag("work", work).register(registry);
+    }
+
+    private static ScheduledExecutorService thread(String name) {
+        return Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name(name).daemon().factory());
+    }
+}

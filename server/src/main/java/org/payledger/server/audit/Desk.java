@@ -1,0 +1,119 @@
+package org.payledger.server.audit;
+
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.net.Service;
+import org.payledger.storage.StoreView;
+
+/** Answers other nodes' {@link Question}s, and runs the verifications that are started on this node. */
+final class Desk implements AutoCloseable {
+    /** Half of the cores, so that payments keep the rest. */
+    private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    private static final ThreadFactory FACTORY = Thread.ofPlatform().name("verify-", 0).daemon().factory();
+
+    private record Part(long job, int shard) {}
+
+    private final Site site;
+    private final Peers peers;
+    private final IntFunction<Findings> replicaFindings;
+    private final Map<Part, Inspection> inspections = new ConcurrentHashMap<>();
+    // Steps wait for other nodes' answers, so the two must not share threads.
+    private final ExecutorService steps = Executors.newFixedThreadPool(THREADS, FACTORY);
+    private final ExecutorService matches = Executors.newFixedThreadPool(THREADS, FACTORY);
+    private final ExecutorService answers = Executors.newVirtualThreadPerTaskExecutor();
+    private @Nullable Verification latest;
+
+    /** What an inspection finds is added to the replica's own findings. */
+    Desk(Site site, Peers peers, IntFunction<Findings> replicaFindings) {
+        this.site = site;
+        this.peers = peers;
+        this.replicaFindings = replicaFindings;
+        peers.network().serve(Service.AUDIT, (_, request, responder) -> {
+            Question question = Peers.QUESTIONS.decode(request);
+            (question instanceof Question.Claims ? matches : answers).execute(() -> {
+                try {
+                    responder.reply(answer(question));
+                } catch (RuntimeException e) {
+                    responder.refuse(Unchecked.reason(e));
+                }
+            });
+        });
+    }
+
+    /** Starts a verification, unless one started here is still running. Returns its job. */
+    synchronized long verify() {
+        if (latest == null || latest.report().stage() == Verification.Stage.DONE) {
+            latest = new Verification(site, peers, new SecureRandom().nextLong(1L << 48));
+            answers.execute(latest::run);
+        }
+        return latest.job();
+    }
+
+    void dropAbandoned() {
+        inspections.values().removeIf(Inspection::abandoned);
+    }
+
+    @Override
+    public void close() {
+        steps.shutdown();
+        matches.shutdown();
+        answers.shutdown();
+    }
+
+    private byte[] answer(Question question) {
+        return switch (question) {
+            case Question.Fingerprints(int shard, long first, int count) -> {
+                try (StoreView view = site.view(shard).join()) {
+                    yield Codec.of(Agreement.Prints.class).encode(Agreement.Prints.of(view, first, count));
+                }
+            }
+            case Question.Inspect(long job, int shard) -> {
+                if (!site.localShards().contains(shard)) throw new Unchecked("the replica has not been started");
+                yield progress(shard, inspections.computeIfAbsent(new Part(job, shard), _ -> {
+                    Inspection inspection = new Inspection(site, peers, job, replicaFindings.apply(shard).fresh());
+                    inspection.inspect(steps);
+                    return inspection;
+                }));
+            }
+            case Question.Poll(long job, int shard) -> progress(shard, inspection(job, shard));
+            case Question.SendClaims order -> {
+                inspection(order.job(), order.shard()).sendClaims(order, steps);
+                yield progress(order.shard(), inspection(order.job(), order.shard()));
+            }
+            case Question.Claims(long job, int shard, byte[] resultKeys) -> {
+                inspection(job, shard).match(resultKeys);
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.Conclude(long job, int shard) -> {
+                inspection(job, shard).conclude();
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.Report(long job) -> report(job);
+        };
+    }
+
+    private Inspection inspection(long job, int shard) {
+        Inspection inspection = inspections.get(new Part(job, shard));
+        if (inspection == null) throw new Unchecked("the node restarted during the verification");
+        return inspection;
+    }
+
+    private byte[] progress(int shard, Inspection inspection) {
+        Inspection.Progress progress = inspection.progress();
+        replicaFindings.apply(shard).addAll(
+                progress.findings().stream().filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT).toList());
+        return Codec.of(Inspection.Progress.class).encode(progress);
+    }
+
+    private synchronized byte[] report(long job) {
+        Verification.Report report = latest != null && latest.job() == job ? latest.report() : null;
+        return Codec.of(VerifyRoutes.Lookup.class).encode(new VerifyRoutes.Lookup(report));
+    }
+}

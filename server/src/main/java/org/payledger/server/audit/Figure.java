@@ -1,0 +1,42 @@
+package org.payledger.server.audit;
+
+import java.math.BigInteger;
+import java.util.List;
+import org.payledger.ledger.shard.AccountRow;
+
+/** A number in an account's row that is a plain sum over the journal. */
+enum Figure {
+    CREDITS("credits"), DEBITS("debits"), RESERVED("holds placed"), RELEASED("holds ended"),
+    /** Each entry adds its distance from the one before, so the sum is right only if they form one unbroken list. */
+    LAST_POSITION("last entry's position");
+
+    static final List<Figure> ALL = List.of(values());
+
+    /** Receives what journal records add to figures. */
+    @FunctionalInterface
+    interface Sink {
+        Sink NONE = (_, _, _, _) -> {};
+
+        void add(String account, String currency, Figure figure, long amount);
+    }
+
+    private final String words;
+
+    Figure(String words) {
+        this.words = words;
+    }
+
+    String words() {
+        return words;
+    }
+
+    BigInteger in(AccountRow row) {
+        return switch (this) {
+            case CREDITS -> row.sums().credits();
+            case DEBITS -> row.sums().debits();
+            case RESERVED -> row.sums().reserved();
+            case RELEASED -> row.sums().released();
+            case LAST_POSITION -> BigInteger.valueOf(row.lastPosition());
+        };
+    }
+}

@@ -1,0 +1,29 @@
+package org.payledger.server.audit;
+
+/**
+ * Something wrong with one replica.
+ *
+ * @param subject the account, transaction or part of the journal that it is about
+ */
+public record Finding(Kind kind, int node, int shard, String subject, String detail) {
+    public enum Kind {
+        /** A transaction, or a shard's stored totals, do not sum to zero. */
+        UNBALANCED,
+        /** An account's row differs from its entries. */
+        BALANCE,
+        /** The journal is not what was hashed when it was written. */
+        CHAIN,
+        /** Two replicas' journals differ. */
+        DISAGREEMENT,
+        /** An account can spend what it was never given. */
+        RIGHTS,
+        /** No key accounts for a transaction that needs one. */
+        KEY,
+        /** A record, row or file cannot be read. */
+        UNREADABLE
+    }
+
+    public String sentence() {
+        return "Node " + node + ", shard " + shard + ": " + subject + " " + detail + ".";
+    }
+}

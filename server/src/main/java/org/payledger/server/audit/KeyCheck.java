@@ -1,0 +1,116 @@
+package org.payledger.server.audit;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.shard.KeyResult;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Shows that no key was paid twice. A key has one claim, on its slot's owner, and a claim leads to at most one
+ * transaction. So it is enough that some claim leads to every keyed transaction: a second payment would be left over.
+ * This holds one bit for each of a shard's records whose key is still retained.
+ */
+final class KeyCheck {
+    private static final Codec<Claim> CLAIM = Codec.of(Claim.class);
+    private static final Codec<KeyResult> RESULT = Codec.of(KeyResult.class);
+    private static final int RESULT_KEY_BYTES = 24;
+    private static final int CLAIMS_PER_STEP = 100_000;
+    private static final int PAGE_BITS = 20;
+    private static final int MAX_NAMED = 100;
+
+    private final long retainedAfter;
+    private final TreeMap<Long, BitSet> unclaimed = new TreeMap<>();
+    private long keyed;
+
+    /** Checks the transactions later than a time. */
+    KeyCheck(long retainedAfter) {
+        this.retainedAfter = retainedAfter;
+    }
+
+    /**
+     * Reads some of the claims that a shard owns, from a cursor on, and hands each executing shard the keys of the
+     * results that they allow. Returns the next cursor, or null at the end.
+     */
+    static byte @Nullable [] readClaims(StoreReader view, int shard, SlotMap slots, byte[] cursor,
+            BiConsumer<Integer, byte[]> deliver) {
+        Map<Integer, ByteArrayOutputStream> byShard = new HashMap<>();
+        byte[][] next = {null};
+        int[] read = {0};
+        view.scan(Table.CLAIMS, cursor, (key, value) -> {
+            if (read[0]++ == CLAIMS_PER_STEP) {
+                next[0] = key;
+                return false;
+            }
+            if (slots.shardOf(RowKeys.slotOf(key)) == shard) {
+                Claim claim = CLAIM.decode(value);
+                byShard.computeIfAbsent(claim.shard(), _ -> new ByteArrayOutputStream())
+                        .writeBytes(RowKeys.result(claim.time(), RowKeys.digestOf(key)));
+            }
+            return true;
+        });
+        byShard.forEach((executor, keys) -> deliver.accept(executor, keys.toByteArray()));
+        return next[0];
+    }
+
+    /** Shown each of the shard's records, before any claim arrives. */
+    void observe(Recorded recorded) {
+        boolean needsKey = switch (recorded.cause()) {
+            case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _ -> true;
+            case Cause.HoldEnd end -> !end.expired();
+            case Cause.Opening _,Cause.Notification _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ -> false;
+        };
+        if (!needsKey || recorded.time() <= retainedAfter) return;
+        unclaimed.computeIfAbsent(recorded.position() >> PAGE_BITS, _ -> new BitSet()).set(bit(recorded.position()));
+        keyed++;
+    }
+
+    long keyed() {
+        return keyed;
+    }
+
+    /** Strikes off the transactions that these claims led to. Several threads may call it. */
+    void match(StoreReader view, byte[] resultKeys) {
+        long[] positions = IntStream.range(0, resultKeys.length / RESULT_KEY_BYTES)
+                .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * RESULT_KEY_BYTES, (i + 1) * RESULT_KEY_BYTES))
+                .sorted(Arrays::compareUnsigned)
+                .mapToLong(key -> {
+                    byte[] row = view.get(Table.RESULTS, key);
+                    return row != null && RESULT.decode(row) instanceof KeyResult.Posted(long position) ? position : 0;
+                }).toArray();
+        synchronized (this) {
+            for (long position : positions) {
+                BitSet page = unclaimed.get(position >> PAGE_BITS);
+                if (page != null) page.clear(bit(position));
+            }
+        }
+    }
+
+    /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
+    synchronized void conclude(StoreReader view, long stillRetainedAfter, Findings findings) {
+        unclaimed.entrySet().stream()
+                .flatMapToLong(page -> page.getValue().stream().mapToLong(bit -> page.getKey() << PAGE_BITS | bit))
+                .mapToObj(position -> JournalReader.recordAt(view, findings.shard(), position))
+                .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter).limit(MAX_NAMED)
+                .forEach(recorded -> findings.addTransaction(Finding.Kind.KEY, recorded,
+                        "is not the result of any key, so it may be a key's second payment"));
+    }
+
+    private static int bit(long position) {
+        return (int) position & ((1 << PAGE_BITS) - 1);
+    }
+}

@@ -1,0 +1,142 @@
+package org.payledger.server.audit;
+
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Checks all of a replica, in steps that each use a new view, so that none is held for long. It reads the journal into
+ * a {@link Sketch}; then each step reads the journal's new records and compares some slots' rows. If any slot differs,
+ * it reads the journal again, tallying only those slots' accounts, to name the ones that are wrong.
+ */
+final class Pass {
+    private static final int RECORDS_PER_CLOCK_READING = 1024;
+    /** Bounds the memory that naming takes. */
+    private static final int MAX_NAMED_SLOTS = 64;
+
+    private final Findings findings;
+    private final Rights rights;
+    private final Sketch sketch = new Sketch();
+    private final JournalReader first;
+    private final BitSet suspects = new BitSet(SlotMap.SLOTS);
+    private final Tallies tallies = new Tallies();
+    private @Nullable JournalReader second;
+    private long seenPosition = -1;
+    private int nextSlot;
+    private long accounts;
+
+    /** The observer sees each transaction once. */
+    Pass(Findings findings, Rights rights, Consumer<Recorded> observer) {
+        this.findings = findings;
+        this.rights = rights;
+        this.first = new JournalReader(findings, observer);
+    }
+
+    long records() {
+        return first.position();
+    }
+
+    long accounts() {
+        return accounts;
+    }
+
+    List<JournalReader.Stretch> broken() {
+        return first.broken();
+    }
+
+    /** Whether something is known to be wrong, and is being looked for. */
+    boolean suspicious() {
+        return !suspects.isEmpty();
+    }
+
+    /** Works until about a deadline, by {@link System#nanoTime}. Returns whether the pass is complete. */
+    boolean advance(StoreReader view, long deadlineNanos) {
+        if (second == null) {
+            if (!read(first, view, sketch, deadlineNanos)) return false;
+            compareSlots(view, deadlineNanos);
+            if (nextSlot < SlotMap.SLOTS) return false;
+            if (suspects.isEmpty()) return true;
+            limitSuspects();
+            second = new JournalReader(findings.fresh(), _ -> {});
+        }
+        Figure.Sink suspectsOnly = (account, currency, figure, amount) -> {
+            if (suspects.get(SlotMap.slotOf(account))) tallies.add(account, currency, figure, amount);
+        };
+        if (!read(second, view, suspectsOnly, deadlineNanos)) return false;
+        name(view);
+        return true;
+    }
+
+    /** Reads at least as many records as are new since the last step, so that it gains on any rate of writing. */
+    private boolean read(JournalReader reader, StoreReader view, Figure.Sink sink, long deadlineNanos) {
+        long least = seenPosition < 0 ? 0 : view.lastPosition() - seenPosition;
+        seenPosition = view.lastPosition();
+        boolean atEnd = reader.readTo(view, reader.position() + least + RECORDS_PER_CLOCK_READING, sink);
+        while (!atEnd && System.nanoTime() - deadlineNanos < 0) {
+            atEnd = reader.readTo(view, reader.position() + RECORDS_PER_CLOCK_READING, sink);
+        }
+        return atEnd;
+    }
+
+    private void compareSlots(StoreReader view, long deadlineNanos) {
+        int from = nextSlot;
+        int[] slot = {from};
+        nextSlot = SlotMap.SLOTS;
+        view.scan(Table.ACCOUNTS, firstKeyOf(from), (key, value) -> {
+            if (RowKeys.slotOf(key) != slot[0]) {
+                slot[0] = RowKeys.slotOf(key);
+                if (slot[0] >= SlotMap.SLOTS) return false;
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    nextSlot = slot[0];
+                    return false;
+                }
+            }
+            String account = RowKeys.accountOf(key);
+            AccountRow row = AccountRows.decode(AccountRows.ROW, account, value, findings);
+            if (row != null) {
+                sketch.subtract(slot[0], account, row);
+                rights.check(view, account, row, BigInteger.ZERO);
+            }
+            accounts++;
+            return true;
+        });
+        for (int compared = from; compared < nextSlot; compared++) {
+            if (!sketch.agrees(compared)) suspects.set(compared);
+        }
+    }
+
+    private void limitSuspects() {
+        if (suspects.cardinality() <= MAX_NAMED_SLOTS) return;
+        findings.add(Finding.Kind.BALANCE, "the accounts of " + suspects.cardinality() + " slots",
+                "differ from their entries, and only some are named");
+        suspects.clear(suspects.stream().skip(MAX_NAMED_SLOTS).findFirst().orElseThrow(), SlotMap.SLOTS);
+    }
+
+    private void name(StoreReader view) {
+        suspects.stream().forEach(slot -> view.scan(Table.ACCOUNTS, firstKeyOf(slot), (key, value) -> {
+            if (RowKeys.slotOf(key) != slot) return false;
+            String account = RowKeys.accountOf(key);
+            AccountRow row = AccountRows.decode(AccountRows.ROW, account, value, findings);
+            if (SlotMap.slotOf(account) != slot) {
+                findings.addAccount(Finding.Kind.BALANCE, account, "has a row under the wrong slot");
+            } else if (row != null) {
+                tallies.settle(account, null, row, findings);
+            }
+            return true;
+        }));
+        tallies.accounts().forEach(account -> tallies.settle(account, null, null, findings));
+    }
+
+    private static byte[] firstKeyOf(int slot) {
+        return ByteBuffer.allocate(Character.BYTES).putChar((char) slot).array();
+    }
+}

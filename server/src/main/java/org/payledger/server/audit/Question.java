@@ -1,0 +1,40 @@
+package org.payledger.server.audit;
+
+import java.util.List;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.SlotMap;
+
+/** What one node's audit asks of another's. Each says which record answers it. */
+sealed interface Question {
+    /** Asks for {@link Agreement.Prints} of up to {@code count} records. */
+    @Tag(1)
+    record Fingerprints(int shard, long first, int count) implements Question {}
+
+    /** Starts a replica's part in a verification, unless it has begun, and asks for its {@link Inspection.Progress}. */
+    @Tag(2)
+    record Inspect(long job, int shard) implements Question {}
+
+    /** Asks for the progress of a part that has begun. */
+    @Tag(3)
+    record Poll(long job, int shard) implements Question {}
+
+    /**
+     * Has a replica begin to send its claims to the shards that they name, and asks for its progress.
+     *
+     * @param checkers for each shard, the node whose replica takes them
+     */
+    @Tag(4)
+    record SendClaims(long job, int shard, SlotMap slots, List<Integer> checkers) implements Question {}
+
+    /** Delivers claims, as the keys of their results one after another. Progress answers it. */
+    @Tag(5)
+    record Claims(long job, int shard, byte[] resultKeys) implements Question {}
+
+    /** Says that every claim has been delivered. The final progress answers it. */
+    @Tag(6)
+    record Conclude(long job, int shard) implements Question {}
+
+    /** Asks the node that runs a verification for a {@link VerifyRoutes.Lookup}. */
+    @Tag(7)
+    record Report(long job) implements Question {}
+}

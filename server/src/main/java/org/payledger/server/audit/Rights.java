@@ -1,0 +1,134 @@
+package org.payledger.server.audit;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Checks that no part of an account has spent more than it had, or received rights that were never given. The giver is
+ * read after the receiver, and what it has given only grows, so rights on their way cause no false alarm.
+ */
+final class Rights {
+    private static final int MAX_QUESTIONS = 256;
+
+    private final Site site;
+    private final Findings findings;
+    private final boolean thorough;
+    private final Semaphore room = new Semaphore(MAX_QUESTIONS);
+    private volatile @Nullable Throwable failure;
+
+    /** A thorough check also asks about parts that have received nothing, and waits rather than skip a question. */
+    Rights(Site site, Findings findings, boolean thorough) {
+        this.site = site;
+        this.findings = findings;
+        this.thorough = thorough;
+    }
+
+    /** Asks other shards only if the part has received more than {@code receivedBefore}. */
+    void check(StoreReader view, String account, AccountRow row, BigInteger receivedBefore) {
+        Sums sums = row.sums();
+        Counters counters = row.counters();
+        long limit = row.role() instanceof AccountRow.AtHome home ? home.home().creditLimit() : 0;
+        BigInteger had = sums.credits().add(sums.released()).add(counters.received()).add(BigInteger.valueOf(limit));
+        BigInteger used = sums.debits().add(sums.reserved()).add(counters.given());
+        if (used.compareTo(had) > 0 && row.kind() != AccountKind.FUNDING && row.kind() != AccountKind.OWED) {
+            report(account, "is overdrawn by " + used.subtract(had));
+        }
+        boolean ask = thorough || counters.received().compareTo(receivedBefore) > 0;
+        if (row.role() instanceof AccountRow.AtHome home) {
+            // Reading the span of a busy merchant each second would cost more than the rest of its audit.
+            if (home.links() == 0 || ask) checkHome(view, account, home, counters, ask);
+        } else if (ask) {
+            ask(gateway -> gateway.home(account), home -> checkPart(account, counters, home.orElse(null)));
+        }
+    }
+
+    /** Waits for every answer, and throws if any question went unanswered. */
+    void await() {
+        room.acquireUninterruptibly(MAX_QUESTIONS);
+        room.release(MAX_QUESTIONS);
+        Throwable cause = failure;
+        if (cause != null) throw new Unchecked("another shard did not answer", cause);
+    }
+
+    private void checkHome(StoreReader view, String account, AccountRow.AtHome home, Counters totals, boolean ask) {
+        AccountRow.Span span = home.links() == 0
+                ? null
+                : AccountRows.decode(AccountRows.SPAN, account, view.get(Table.SPANS, RowKeys.account(account)),
+                        findings);
+        List<Link> links = span == null ? List.of() : span.links();
+        BigInteger given = BigInteger.ZERO;
+        BigInteger received = BigInteger.ZERO;
+        for (Link link : links) {
+            given = given.add(link.counters().given());
+            received = received.add(link.counters().received());
+            if (ask && (thorough || link.counters().received().signum() > 0)) {
+                ask(gateway -> gateway.part(link.shard(), account), part -> checkLink(account, link, part));
+            }
+        }
+        if (links.size() != home.links() || !given.equals(totals.given()) || !received.equals(totals.received())) {
+            report(account, "counts rights that its list of sub-accounts does not");
+        }
+    }
+
+    private void checkLink(String account, Link link, Reply.Part part) {
+        if (part.counters().era() != link.counters().era()) return;
+        checkGiven(account, link.counters(), part.counters(), link.shard());
+        Link.Frozen frozen = link.frozen();
+        if (frozen != null && part.epoch() == link.epoch() && !frozen.sums().equals(part.sums())) {
+            findings.addAccount(Finding.Kind.BALANCE, account, "keeps a total of " + frozen.sums().balance()
+                    + " for its retired sub-account on shard " + link.shard() + ", which has " + part.sums().balance());
+        }
+    }
+
+    private void checkPart(String account, Counters counters, @Nullable HomeView home) {
+        if (home != null && home.shard() == findings.shard()) return;
+        Link link = home == null
+                ? null
+                : home.links().stream().filter(any -> any.shard() == findings.shard()).findAny().orElse(null);
+        if (home == null || link == null) {
+            report(account, "has a sub-account here that its home does not list");
+        } else if (link.counters().era() == counters.era()) {
+            checkGiven(account, counters, link.counters(), home.shard());
+        }
+    }
+
+    private void checkGiven(String account, Counters receiver, Counters giver, int giverShard) {
+        if (receiver.received().compareTo(giver.given()) > 0) {
+            report(account, "has received rights of " + receiver.received() + " from shard " + giverShard
+                    + ", which gave " + giver.given());
+        }
+    }
+
+    private <T> void ask(Function<Gateway, CompletableFuture<T>> question, Consumer<T> check) {
+        if (thorough) {
+            if (failure != null) return;
+            room.acquireUninterruptibly();
+        } else if (!room.tryAcquire()) {
+            return;
+        }
+        site.ask(question).thenAccept(check).whenComplete((_, cause) -> {
+            if (cause != null) failure = cause;
+            room.release();
+        });
+    }
+
+    private void report(String account, String detail) {
+        findings.addAccount(Finding.Kind.RIGHTS, account, detail);
+    }
+}

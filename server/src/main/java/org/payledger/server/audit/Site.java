@@ -1,0 +1,37 @@
+package org.payledger.server.audit;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.StoreView;
+
+/** What the audit needs from its node. Any thread may call it. */
+public interface Site {
+    LedgerRules rules();
+
+    int shards();
+
+    /** Who owns each slot; empty while some are moving. */
+    Optional<SlotMap> settledSlots();
+
+    /** The nodes that hold a replica of the shard. */
+    List<Integer> holders(int shard);
+
+    /** The shards that have a replica on this node. */
+    List<Integer> localShards();
+
+    boolean leads(int shard);
+
+    /** The local replica's state between two log entries. Fails unless it is caught up. */
+    CompletableFuture<StoreView> view(int shard);
+
+    /** Stops the local replica, so that it is repaired from its peers. */
+    void halt(int shard, DamagedStore cause);
+
+    <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call);
+}

@@ -1,0 +1,146 @@
+package org.payledger.server.audit;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.audit.Inspection.Progress;
+
+/** Runs one check of the whole ledger: an {@link Inspection} on every replica at once, and then the keys. */
+final class Verification {
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+    private static final int MAX_REPORTED = 1000;
+
+    enum Stage {
+        REPLICAS, KEYS, DONE
+    }
+
+    /**
+     * The counts are of one replica of each shard.
+     *
+     * @param unchecked what could not be checked, and why
+     */
+    record Report(Stage stage, int replicas, long records, long subAccounts, long keys, List<Finding> findings,
+            List<String> unchecked) {}
+
+    private record Replica(int shard, int node) {}
+
+    private final Site site;
+    private final Peers peers;
+    private final long job;
+    private final Map<Replica, Progress> progress = new ConcurrentSkipListMap<>(
+            Comparator.comparingInt(Replica::shard).thenComparingInt(Replica::node));
+    private final List<String> unchecked = new CopyOnWriteArrayList<>();
+    private volatile Stage stage = Stage.REPLICAS;
+
+    Verification(Site site, Peers peers, long job) {
+        this.site = site;
+        this.peers = peers;
+        this.job = job;
+    }
+
+    long job() {
+        return job;
+    }
+
+    Report report() {
+        Stage reached = stage;
+        List<String> gaps = new ArrayList<>(unchecked);
+        progress.forEach((replica, state) -> {
+            String place = "Node " + replica.node() + ", shard " + replica.shard() + ": ";
+            if (state.failure() != null) gaps.add(place + state.failure() + ".");
+            state.uncompared().stream().filter(peer -> wasRead(new Replica(replica.shard(), peer)))
+                    .forEach(peer -> gaps.add(place + "it could not be compared with node " + peer + "."));
+        });
+        return new Report(reached, progress.size(), total(Progress::records), total(Progress::accounts),
+                total(Progress::keys),
+                progress.values().stream().flatMap(state -> state.findings().stream()).limit(MAX_REPORTED).toList(),
+                gaps);
+    }
+
+    void run() {
+        try {
+            Optional<SlotMap> slots = site.settledSlots();
+            int shards = site.shards();
+            List<Replica> replicas = IntStream.range(0, shards).boxed()
+                    .flatMap(shard -> site.holders(shard).stream().map(node -> new Replica(shard, node))).toList();
+            complete(replicas, replica -> new Question.Inspect(job, replica.shard()));
+            stage = Stage.KEYS;
+            checkKeys(slots, shards, replicas);
+        } catch (Unchecked e) {
+            unchecked.add("The keys: " + e.getMessage() + ".");
+        } catch (InterruptedException | RuntimeException e) {
+            unchecked.add("The verification stopped: " + e + ".");
+        } finally {
+            stage = Stage.DONE;
+        }
+    }
+
+    private void checkKeys(Optional<SlotMap> slots, int shards, List<Replica> replicas) throws InterruptedException {
+        Unchecked moving = new Unchecked("slots were moving between shards");
+        SlotMap owners = slots.orElseThrow(() -> moving);
+        Map<Integer, List<Replica>> usable = replicas.stream().filter(this::wasRead)
+                .collect(Collectors.groupingBy(Replica::shard));
+        List<Replica> checkers = new ArrayList<>();
+        for (int shard = 0; shard < shards; shard++) {
+            List<Replica> candidates = usable.get(shard);
+            if (candidates == null) throw new Unchecked("no replica of shard " + shard + " could be read");
+            // Successive verifications use different replicas, and one verification spreads over the nodes.
+            checkers.add(candidates.get(Math.floorMod(job + shard, candidates.size())));
+        }
+        List<Integer> nodes = checkers.stream().map(Replica::node).toList();
+        complete(checkers, replica -> new Question.SendClaims(job, replica.shard(), owners, nodes));
+        if (!checkers.stream().allMatch(this::wasRead))
+            throw new Unchecked("a replica failed while sending its claims");
+        if (!site.settledSlots().equals(slots)) throw moving;
+        complete(checkers, replica -> new Question.Conclude(job, replica.shard()));
+    }
+
+    private boolean wasRead(Replica replica) {
+        Progress state = progress.get(replica);
+        return state != null && state.failure() == null;
+    }
+
+    /** Starts a step on each replica, and returns when none is busy. It keeps asking all, so that none gives up. */
+    private void complete(Collection<Replica> replicas, Function<Replica, Question> step) throws InterruptedException {
+        askAll(replicas, step);
+        Duration pause = FIRST_PAUSE;
+        while (progress.values().stream().anyMatch(Progress::busy)) {
+            Thread.sleep(pause);
+            pause = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(3).dividedBy(2) : LONGEST_PAUSE;
+            askAll(progress.keySet().stream().filter(this::wasRead).toList(),
+                    replica -> new Question.Poll(job, replica.shard()));
+        }
+    }
+
+    private void askAll(Collection<Replica> replicas, Function<Replica, Question> question) {
+        replicas.stream().map(replica -> peers.ask(replica.node(), question.apply(replica), Progress.class)
+                .exceptionally(failure -> failed(replica, failure)).thenAccept(state -> progress.put(replica, state)))
+                .toList().forEach(CompletableFuture::join);
+    }
+
+    private Progress failed(Replica replica, Throwable failure) {
+        Progress last = progress.get(replica);
+        return new Progress(false, 0, 0, 0, last == null ? List.of() : last.findings(), List.of(),
+Unchecked.reason(failure));
+    }
+
+    private long total(ToLongFunction<Progress> count) {
+        return progress.entrySet().stream()
+                .collect(Collectors.toMap(entry -> entry.getKey().shard(), entry -> count.applyAsLong(entry.getValue()),
+                        Math::max))
+                .values().stream().mapToLong(Long::longValue).sum();
+    }
+}

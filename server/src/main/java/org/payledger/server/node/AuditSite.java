@@ -1,0 +1,75 @@
+package org.payledger.server.node;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.audit.Site;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.routing.BackgroundGateway;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.StoreView;
+
+/** This node, as its audit sees it. */
+record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implements Site {
+    @Override
+    public LedgerRules rules() {
+        return maps.current().rules();
+    }
+
+    @Override
+    public int shards() {
+        return maps.current().slots().shards();
+    }
+
+    @Override
+    public Optional<SlotMap> settledSlots() {
+        ClusterMap map = maps.current();
+        return map.areSlotsEven() ? Optional.of(map.slots()) : Optional.empty();
+    }
+
+    @Override
+    public List<Integer> holders(int shard) {
+        return maps.current().holdersOf(shard);
+    }
+
+    @Override
+    public List<Integer> localShards() {
+        return hosts.all().stream().map(ShardHost::number).toList();
+    }
+
+    @Override
+    public boolean leads(int shard) {
+        ShardHost host = hosts.get(shard);
+        return host != null && host.leads();
+    }
+
+    @Override
+    public CompletableFuture<StoreView> view(int shard) {
+        ShardHost host = hosts.get(shard);
+        return host == null
+                ? CompletableFuture.failedFuture(new Unavailable("this node has no replica of shard " + shard, false))
+                : host.locally((_, store) -> store.view());
+    }
+
+    @Override
+    public void halt(int shard, DamagedStore cause) {
+        ShardHost host = hosts.get(shard);
+        if (host == null) return;
+        host.locally((_, _) -> {
+            throw cause;
+        });
+    }
+
+    @Override
+    public <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call) {
+        return background.call(call);
+    }
+}

@@ -1,0 +1,291 @@
+package org.payledger.server.audit;
+
+import static java.math.BigInteger.ONE;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.Finding.Kind;
+import org.payledger.storage.StoreView;
+
+@Timeout(60)
+class AuditTest {
+    private static final int CUSTOMERS = 12;
+    private static final Metadata NONE = Metadata.NONE;
+
+    private final Random random = new Random(1);
+    private Rig rig;
+    private int keys;
+
+    @BeforeEach
+    void start(@TempDir Path directory) {
+        rig = new Rig(directory);
+        rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
+        for (int i = 0; i < CUSTOMERS; i++) {
+            var customer = new AccountDefinition("c" + i, AccountKind.CUSTOMER, "USD", 1_000_000, i);
+            rig.call(gateway -> gateway.createAccount(customer));
+        }
+        trade(5);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    private Recorded submit(String key, Order order) {
+        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, order))).value();
+    }
+
+    private Recorded submit(Order order) {
+        return submit("k" + keys++, order);
+    }
+
+    private static Order payment(String customer) {
+        return new Order.Payment(customer, "m", 100, 3, "USD", NONE);
+    }
+
+    /** Every kind of record, with rights moving both ways, and a seal after each round. */
+    private void trade(int rounds) {
+        for (int round = 0; round < rounds; round++) {
+            String customer = "c" + random.nextInt(CUSTOMERS);
+            submit(new Order.Transfer("funding:USD", "m", 500, "USD", NONE));
+            Recorded paid = submit(payment(customer));
+            Order hold = new Order.Hold(customer, "m", 50, "USD", 600, NONE);
+            submit(new Order.Release(submit(hold).id()));
+            submit(new Order.Capture(submit(hold).id(), 40, 0, NONE));
+            submit(hold);
+            submit(new Order.Reversal(submit(new Order.Transfer(customer, "m", 7, "USD", NONE)).id(), NONE));
+            submit(new Order.Refund(paid.id(), "", 10, NONE));
+            long funds = rig.call(gateway -> gateway.account("m")).orElseThrow().available().longValueExact();
+            submit(new Order.Transfer("m", "funding:USD", funds, "USD", NONE));
+            rig.call(gateway -> gateway.notify(paid.id(), new Fact(Fact.Type.DISPUTE_LOST, "d", 60)));
+            rig.ledger.skip(Duration.ofSeconds(2));
+        }
+    }
+
+    private static int homeOf(String account) {
+        return Rig.SLOTS.shardOf(SlotMap.slotOf(account));
+    }
+
+    private void alterRow(int node, int shard, String account, UnaryOperator<Sums> sums, UnaryOperator<Counters> counters) {
+        synchronized (rig.ledger) {
+            Store store = rig.nodes.get(node).stores.get(shard);
+            byte[] key = RowKeys.account(account);
+            AccountRow row = AccountRows.ROW.decode(requireNonNull(store.get(Table.ACCOUNTS, key)));
+            store.put(Table.ACCOUNTS, key, AccountRows.ROW.encode(new AccountRow(row.kind(), row.currency(), row.role(),
+                    sums.apply(row.sums()), counters.apply(row.counters()), row.lastPosition(), row.lastTime(),
+                    row.unmarked())));
+        }
+    }
+
+    private void alterRecord(Recorded recorded, Cause cause, long... changes) {
+        List<Entry> entries = new ArrayList<>(recorded.entries());
+        for (int i = 0; i < changes.length; i++) {
+            Entry entry = entries.get(i);
+            entries.set(i, new Entry(entry.account(), entry.currency(), entry.amount() + changes[i], entry.back()));
+        }
+        rig.nodes.get(1).altered.put(new Rig.Place(recorded.shard(), recorded.position()),
+                Transaction.CODEC.encode(new Transaction(recorded.time(), cause, entries)));
+    }
+
+    /** Each as its node, kind and subject, with no positions. */
+    private static List<String> brief(List<Finding> findings) {
+        return findings.stream().map(finding -> finding.node() + " " + finding.kind() + " "
+                + finding.subject().replaceAll(" (at|from) position.*", "")).toList();
+    }
+
+    private List<String> verify() {
+        Verification.Report report = rig.verify();
+        assertThat(report.unchecked()).isEmpty();
+        return brief(report.findings());
+    }
+
+    private Watch watch(int node, int shard) {
+        Watch watch = new Watch(rig.nodes.get(node), rig.nodes.get(node).findings(shard));
+        round(watch, node);
+        return watch;
+    }
+
+    private long round(Watch watch, int node) {
+        return watch.round(rig.nodes.get(node).view(watch.findings().shard()).join(), System.nanoTime());
+    }
+
+    @Test
+    void aCorrectLedgerHasNoFindingsEvenWhileItChanges() {
+        List<Watch> watches = IntStream.range(0, Rig.SHARDS).mapToObj(shard -> watch(0, shard)).toList();
+        CompletableFuture<Void> trading = CompletableFuture.runAsync(() -> trade(150));
+        long audited = 0;
+        for (boolean last = false; !last;) {
+            last = trading.isDone();
+            for (Watch watch : watches) {
+                audited += round(watch, 0);
+                watch.scrub(0);
+            }
+            assertThat(verify()).isEmpty();
+        }
+        trading.join();
+        watches.forEach(Watch::close);
+        assertThat(watches).allSatisfy(watch -> assertThat(watch.allFindings()).isEmpty());
+        assertThat(audited).isGreaterThan(150 * 12);
+        assertThat(rig.verify().keys()).isEqualTo(keys);
+    }
+
+    @Test
+    void sumsBeyond64BitsAreComparedExactly() {
+        try (Watch watch = watch(0, homeOf("c0"))) {
+            Order topUp = new Order.Transfer("funding:USD", "c0", Checks.MAX_AMOUNT, "USD", NONE);
+            rig.call(gateway -> CompletableFuture.allOf(IntStream.range(0, 2100)
+                    .mapToObj(i -> gateway.submit("big" + i, topUp)).toArray(CompletableFuture[]::new)));
+            round(watch, 0);
+            assertThat(watch.allFindings()).isEmpty();
+        }
+        assertThat(verify()).isEmpty();
+        alterRow(1, homeOf("c0"), "c0", sums -> new Sums(sums.credits().subtract(ONE.shiftLeft(64)), sums.debits(),
+                sums.reserved(), sums.released()), counters -> counters);
+        assertThat(verify()).containsExactly("1 BALANCE account c0");
+    }
+
+    @Test
+    void anAlteredEntryIsNamed() {
+        Recorded paid = submit(payment("c1"));
+        trade(3);
+        String transaction = "transaction " + Rig.IDS.format(paid);
+        alterRecord(paid, paid.cause(), 1);
+        assertThat(verify()).containsExactlyInAnyOrder("1 UNBALANCED " + transaction, "1 CHAIN the journal",
+                "1 DISAGREEMENT " + transaction, "1 BALANCE account c1");
+        alterRecord(paid, paid.cause(), 1, -1);
+        assertThat(verify()).containsExactlyInAnyOrder("1 CHAIN the journal", "1 DISAGREEMENT " + transaction,
+                "1 BALANCE account c1", "1 BALANCE account m");
+        alterRecord(paid, new Cause.Payment(new Metadata(List.of(new Metadata.Label("a", "b"))), null));
+        assertThat(verify()).containsExactlyInAnyOrder("1 CHAIN the journal", "1 DISAGREEMENT " + transaction);
+        rig.nodes.get(1).altered.put(new Rig.Place(paid.shard(), paid.position()), new byte[]{-1});
+        assertThat(verify()).contains("1 UNREADABLE the record", "1 BALANCE account c1");
+    }
+
+    /** What a forger who also recomputes the chain leaves: every later seal differs, and nothing else does. */
+    @Test
+    void theFirstRecordOnWhichReplicasDisagreeIsFoundFromTheirSeals() {
+        Recorded paid = submit(payment("c1"));
+        trade(20);
+        alterRecord(paid, paid.cause(), 1, -1);
+        Rig.Node node = rig.nodes.getFirst();
+        try (StoreView view = node.view(paid.shard()).join()) {
+            for (long position = paid.position(); position <= view.lastPosition(); position++) {
+                Recorded later = requireNonNull(JournalReader.recordAt(view, paid.shard(), position));
+                if (later.cause() instanceof Cause.Seal seal) alterRecord(later, new Cause.Seal(new byte[32], seal.totals()));
+            }
+            Watch watch = new Watch(node, node.findings(paid.shard()));
+            watch.compareWith(node.peers, view);
+            assertThat(brief(watch.allFindings())).containsExactly("0 DISAGREEMENT transaction " + Rig.IDS.format(paid));
+            rig.nodes.get(1).altered.clear();
+            watch.compareWith(node.peers, view);
+            assertThat(watch.allFindings()).isEmpty();
+        }
+    }
+
+    @Test
+    void theScrubNamesAnAlteredBalanceInSmallSteps() {
+        alterRow(1, homeOf("c2"), "c2", sums -> sums.post(5), counters -> counters);
+        try (Watch watch = watch(1, homeOf("c2"))) {
+            int steps = 0;
+            for (; !watch.scrub(0); steps++) {
+                submit(payment("c2"));
+                round(watch, 1);
+            }
+            assertThat(steps).isGreaterThan(1);
+            assertThat(brief(watch.allFindings())).containsExactly("1 BALANCE account c2");
+        }
+    }
+
+    @Test
+    void theNextRoundNamesABalanceThatDidNotFollowItsEntries() {
+        try (Watch watch = watch(0, homeOf("c3"))) {
+            submit(payment("c3"));
+            alterRow(0, homeOf("c3"), "c3", sums -> sums.post(-1), counters -> counters);
+            round(watch, 0);
+            assertThat(brief(watch.allFindings())).containsExactly("0 BALANCE account c3");
+        }
+    }
+
+    @Test
+    void rightsFromNowhereAreFound() {
+        int away = submit(payment(IntStream.range(0, CUSTOMERS).mapToObj(i -> "c" + i)
+                .filter(customer -> homeOf(customer) != homeOf("m")).findFirst().orElseThrow())).shard();
+        alterRow(1, away, "m", sums -> sums, counters -> counters.receive(BigInteger.valueOf(1_000_000)));
+        alterRow(0, homeOf("c4"), "c4", sums -> sums, counters -> counters.receive(ONE));
+        assertThat(verify()).containsExactlyInAnyOrder("1 RIGHTS account m", "0 RIGHTS account c4");
+    }
+
+    @Test
+    void aKeyPaidTwiceIsFoundThoughTheBooksBalance() {
+        Recorded first = submit("twice", payment("c5"));
+        KeyHash key = KeyHash.of(Hashes.sha256(), "twice");
+        byte[] forgotten = Codec.of(Claim.class)
+                .encode(new Claim(key.digest(), 0, 1));
+        synchronized (rig.ledger) {
+            rig.nodes.forEach(node -> node.stores.get(Rig.SLOTS.shardOf(key.slot())).put(Table.CLAIMS, RowKeys.key(key), forgotten));
+        }
+        assertThat(submit("twice", payment("c5")).id()).isNotEqualTo(first.id());
+        assertThat(rig.verify().findings()).singleElement().satisfies(finding -> {
+            assertThat(finding.kind()).isEqualTo(Kind.KEY);
+            assertThat(finding.subject()).contains(Rig.IDS.format(first));
+        });
+    }
+
+    @Test
+    void aKeyMayBeUsedAgainAfterItHasExpired() {
+        submit("again", payment("c6"));
+        rig.ledger.skip(Duration.ofDays(40));
+        trade(1);
+        for (int i = 0; i < CUSTOMERS; i++) {
+            submit(payment("c" + i));
+        }
+        submit("again", payment("c7"));
+        assertThat(verify()).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatDoesNotAnswerIsReportedAsUncheckedAndTheKeysAreStillChecked() {
+        rig.nodes.get(1).down = true;
+        Verification.Report report = rig.verify();
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.unchecked()).hasSize(Rig.SHARDS).allMatch(gap -> gap.startsWith("Node 1, shard"));
+        assertThat(report.keys()).isEqualTo(keys);
+    }
+}

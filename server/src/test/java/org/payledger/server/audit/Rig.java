@@ -1,0 +1,191 @@
+package org.payledger.server.audit;
+
+import io.netty.channel.DefaultEventLoop;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.store.Table;
+import org.payledger.net.Lane;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+import org.payledger.server.api.MemoryLedger;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
+import org.payledger.storage.StoreView;
+
+/** Two nodes in one process, each with a replica of every shard on a real store. Node 0 leads. */
+final class Rig implements AutoCloseable {
+    static final int SHARDS = 3;
+    static final SlotMap SLOTS = SlotMap.even(SHARDS);
+    static final Ids IDS = new Ids(MemoryLedger.RULES);
+
+    record Place(int shard, long position) {}
+
+    /** One node. */
+    final class Node implements Site, Network {
+        final List<DurableStore> stores = new ArrayList<>();
+        /** Records that views show in place of the journal's. */
+        final Map<Place, byte[]> altered = new ConcurrentHashMap<>();
+        final Peers peers = new Peers(this);
+        volatile boolean down;
+        private final int number;
+        private volatile Handler handler = (_, _, responder) -> responder.refuse("not started");
+
+        Node(int number) {
+            this.number = number;
+        }
+
+        Findings findings(int shard) {
+            return new Findings(number, shard, IDS);
+        }
+
+        @Override
+        public CompletableFuture<StoreView> view(int shard) {
+            synchronized (ledger) {
+                return CompletableFuture.completedFuture(new AlteredView(stores.get(shard).view(), shard, altered));
+            }
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeout) {
+            if (nodes.get(node).down) return CompletableFuture.failedFuture(new IllegalStateException("no answer"));
+            CompletableFuture<byte[]> answer = new CompletableFuture<>();
+            nodes.get(node).handler.handle(number, request, new Responder() {
+                @Override
+                public void reply(byte[] reply) {
+                    answer.complete(reply);
+                }
+
+                @Override
+                public void refuse(String why) {
+                    answer.completeExceptionally(new IllegalStateException(why));
+                }
+            });
+            return answer;
+        }
+
+        @Override
+        public void serve(Service service, Handler served) {
+            handler = served;
+        }
+
+        @Override
+        public int self() {
+            return number;
+        }
+
+        @Override
+        public LedgerRules rules() {
+            return MemoryLedger.RULES;
+        }
+
+        @Override
+        public int shards() {
+            return SHARDS;
+        }
+
+        @Override
+        public Optional<SlotMap> settledSlots() {
+            return Optional.of(SLOTS);
+        }
+
+        @Override
+        public List<Integer> holders(int shard) {
+            return List.of(0, 1);
+        }
+
+        @Override
+        public List<Integer> localShards() {
+            return IntStream.range(0, SHARDS).boxed().toList();
+        }
+
+        @Override
+        public boolean leads(int shard) {
+            return number == 0;
+        }
+
+        @Override
+        public void halt(int shard, DamagedStore cause) {
+            throw cause;
+        }
+
+        @Override
+        public <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call) {
+            return CompletableFuture.completedFuture(gateway).thenComposeAsync(call, loop);
+        }
+    }
+
+    private record AlteredView(StoreView view, int shard, Map<Place, byte[]> altered) implements StoreView {
+        @Override
+        public byte[] read(long position) {
+            return altered.getOrDefault(new Place(shard, position), view.read(position));
+        }
+
+        @Override
+        public byte @Nullable [] get(Table table, byte[] key) {
+            return view.get(table, key);
+        }
+
+        @Override
+        public void scan(Table table, byte[] from, RowVisitor visitor) {
+            view.scan(table, from, visitor);
+        }
+
+        @Override
+        public long lastPosition() {
+            return view.lastPosition();
+        }
+
+        @Override
+        public void close() {
+            view.close();
+        }
+    }
+
+    final List<Node> nodes = List.of(new Node(0), new Node(1));
+    final MemoryLedger ledger;
+    private final Storage storage = Storage.create(64 << 20);
+    private final DefaultEventLoop loop = new DefaultEventLoop();
+    private final Gateway gateway;
+    private final List<Desk> desks;
+
+    Rig(Path directory) {
+        ledger = new MemoryLedger(SHARDS, shard -> nodes.stream().map(node -> {
+            node.stores.add(storage.open(directory.resolve(node.number + "-" + shard)));
+            return node.stores.getLast();
+        }).toList());
+        gateway = ledger.gateway(loop);
+        desks = nodes.stream().map(node -> new Desk(node, node.peers, node::findings)).toList();
+    }
+
+    <T> T call(Function<Gateway, CompletableFuture<T>> call) {
+        return nodes.getFirst().ask(call).join();
+    }
+
+    Verification.Report verify() {
+        Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime());
+        verification.run();
+        return verification.report();
+    }
+
+    @Override
+    public void close() {
+        desks.forEach(Desk::close);
+        loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        nodes.forEach(node -> node.stores.forEach(DurableStore::close));
+        storage.close();
+    }
+}

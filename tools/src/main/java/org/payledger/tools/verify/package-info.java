@@ -1,0 +1,2 @@
+/** {@code payledger verify}: starts the cluster's own full check, and reports it. */
+package org.payledger.tools.verify;

@@ -1,0 +1,130 @@
+package org.payledger.tools.verify;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.LedgerClient;
+import org.payledger.consensus.checkpoint.Checkpoints;
+import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+
+/** Forges the files of stopped nodes with the product's own writers, so that every storage checksum is right. */
+@Timeout(180)
+class VerifyTest {
+    @TempDir
+    private Path scratch;
+
+    @Test
+    void anAlteredEntryAndAnAlteredBalanceAreFoundAndNamed() throws IOException, InterruptedException {
+        try (TestCluster cluster = TestCluster.start(scratch.resolve("cluster"), 3, 1)) {
+            LocalCluster nodes = cluster.nodes();
+            LedgerClient client = cluster.client().build();
+            for (String id : List.of("ann", "bob")) {
+                client.post("/v1/accounts",
+                        Map.of("id", id, "kind", "customer", "currency", "USD", "opening_balance", 900));
+            }
+            client.post("/v1/accounts", Map.of("id", "shop", "kind", "merchant", "currency", "USD"));
+            String payment = client
+                    .post("/v1/batch", Map.of("requests", List.of(Map.of("path", "/v1/payments", "key", "k",
+                            "body",
+                            Map.of("customer", "ann", "merchant", "shop", "amount", 100, "fee", 3, "currency",
+                                    "USD")))))
+                    .at("/results/0/body/id").asString();
+            assertThat(cluster.run("verify")).contains("1 keys on 3 replicas", "The ledger is correct.");
+
+            nodes.stop(1);
+            nodes.stop(2);
+            forge(nodes.directory(1), VerifyTest::withSmallerPayment, _ -> {});
+            forge(nodes.directory(2), record -> record, store -> addToBalance(store, "bob", 5000));
+            nodes.start(1);
+            nodes.start(2);
+            nodes.awaitReady();
+
+            String entry = "Node 1, shard 0: transaction " + payment;
+            String balance = "Node 2, shard 0: account bob has stored credits of 5900, but its entries give 900.";
+            cluster.awaitStatus(status -> status.at("/audit/findings").toString().contains(entry)
+                    && status.at("/audit/findings").toString().contains(balance));
+            TestCluster.Run run = TestCluster.command("verify", "--dir", nodes.root().toString());
+            assertThat(run.status()).isEqualTo(1);
+            assertThat(run.out()).containsPattern("disagreement +1 +0 +transaction " + payment)
+                    .containsPattern("balance +1 +0 +account ann").containsPattern("balance +2 +0 +account bob")
+                    .doesNotContainPattern("(?m)^\\w+ +0 ");
+        }
+    }
+
+    /** It still sums to zero. */
+    private static Transaction withSmallerPayment(Transaction record) {
+        if (!(record.cause() instanceof Cause.Payment)) return record;
+        List<Entry> entries = new ArrayList<>(record.entries());
+        for (int i = 0; i < 2; i++) {
+            Entry entry = entries.get(i);
+            entries.set(i,
+                    new Entry(entry.account(), entry.currency(), entry.amount() + (i == 0 ? 50 : -50), entry.back()));
+        }
+        return new Transaction(record.time(), record.cause(), entries);
+    }
+
+    private static void addToBalance(Store store, String account, long amount) {
+        Codec<AccountRow> codec = Codec.of(AccountRow.class);
+        AccountRow row = codec.decode(requireNonNull(store.get(Table.ACCOUNTS, RowKeys.account(account))));
+        store.put(Table.ACCOUNTS, RowKeys.account(account), codec.encode(new AccountRow(row.kind(), row.currency(),
+                row.role(), row.sums().post(amount), row.counters(), row.lastPosition(), row.lastTime(),
+                row.unmarked())));
+    }
+
+    private void forge(NodeDirectory node, UnaryOperator<Transaction> alterRecord, Consumer<Store> alterRows)
+            throws IOException {
+        Path directory = node.consensus().resolve("group-0").resolve("checkpoints");
+        Path work = scratch.resolve(node.root().getFileName());
+        try (Storage storage = Storage.create(32 << 20);
+                DurableStore honest = storage.open(work.resolve("honest"));
+                DurableStore forged = storage.open(work.resolve("forged"))) {
+            Manifest manifest;
+            try (Checkpoints.Pin pin = requireNonNull(new Checkpoints(directory).pin())) {
+                manifest = pin.manifest();
+                honest.restore(pin.files());
+            }
+            forged.advance(Header.read(honest).clock(), 0);
+            for (long position = 1; position <= honest.lastPosition(); position++) {
+                forged.append(
+                        Transaction.CODEC.encode(alterRecord.apply(Transaction.CODEC.decode(honest.read(position)))));
+            }
+            for (Table table : Table.values()) {
+                honest.scan(table, new byte[0], (key, value) -> {
+                    forged.put(table, key, value);
+                    return true;
+                });
+            }
+            alterRows.accept(forged);
+            Disk.deleteTree(directory);
+            Disk.deleteTree(node.store(0));
+            Checkpoints checkpoints = new Checkpoints(directory);
+            forged.checkpoint(honest.checkpointIndex(), checkpoints.beginDraft()).join();
+            checkpoints.commitDraft(manifest.last(), manifest.configuration());
+        }
+    }
+}
