@@ -386,7 +386,11 @@ paths:
     post:
       operationId: notify
       summary: Record a fact from the processor
-      description: Signed as the Standard Webhooks specification says. Any order and any repetition end in the same state.
+      description: |
+        Signed as the Standard Webhooks specification says. Any order and any repetition end in the same state.
+
+        An id that names no payment is 404 and is listed as an exception. So is a key that was refused, or that made
+        something other than a payment.
       security:
         - webhookSignature: []
       parameters:

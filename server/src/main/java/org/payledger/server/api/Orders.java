@@ -4,6 +4,7 @@ import static org.payledger.server.api.Syntax.account;
 import static org.payledger.server.api.Syntax.amount;
 import static org.payledger.server.api.Syntax.currency;
 import static org.payledger.server.api.Syntax.metadata;
+import static org.payledger.server.api.Syntax.party;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,7 @@ enum Orders {
         return switch (this) {
             case PAYMENT -> {
                 body.only("customer", "merchant", "amount", "fee", "currency", "metadata");
-                yield new Order.Payment(account(body, "customer"), account(body, "merchant"), amount(body, "amount", 1),
+                yield new Order.Payment(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
                         amount(body, "fee", 0), currency(body), metadata(body));
             }
             case TRANSFER -> {
@@ -83,7 +84,7 @@ enum Orders {
             }
             case HOLD -> {
                 body.only("customer", "merchant", "amount", "currency", "expires_in", "metadata");
-                yield new Order.Hold(account(body, "customer"), account(body, "merchant"), amount(body, "amount", 1),
+                yield new Order.Hold(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
                         currency(body), body.integer("expires_in", 1, Order.Hold.MAX_SECONDS, DEFAULT_HOLD_SECONDS),
                         metadata(body));
             }

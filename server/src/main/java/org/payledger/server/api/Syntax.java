@@ -1,10 +1,7 @@
 package org.payledger.server.api;
 
 import java.util.ArrayList;
-import java.util.Currency;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Checks;
@@ -22,14 +19,6 @@ public final class Syntax {
     private static final String ACCOUNT_ID_RULE = "must be 1 to " + ACCOUNT_ID_CHARACTERS + " of A-Z a-z 0-9 _ . -";
     private static final String KEY_RULE = "must be 1 to " + KEY_CHARACTERS + " printable ASCII characters";
 
-    /** Each code maps to itself, so that all requests share one string. */
-    private static final Map<String, String> CURRENCIES = new HashMap<>();
-
-    static {
-        Currency.getAvailableCurrencies().forEach(c -> CURRENCIES.put(c.getCurrencyCode(), c.getCurrencyCode()));
-        CURRENCIES.remove("XXX"); // The standard's code for "no currency".
-    }
-
     private Syntax() {}
 
     static long amount(Fields fields, String name, long least) {
@@ -37,8 +26,10 @@ public final class Syntax {
     }
 
     static String currency(Fields fields) {
-        String currency = CURRENCIES.get(fields.string("currency"));
-        if (currency == null) throw fields.invalid("currency", "must be an ISO 4217 code in upper case, such as USD");
+        String currency = fields.string("currency");
+        if (!Currencies.DECIMALS.containsKey(currency)) {
+            throw fields.invalid("currency", "must be an ISO 4217 code in upper case, such as USD");
+        }
         return currency;
     }
 
@@ -56,11 +47,18 @@ public final class Syntax {
         return id;
     }
 
+    /** A payment's customer or merchant. The ledger judges its kind, but most debt accounts are not stored. */
+    static String party(Fields fields, String name) {
+        String id = account(fields, name);
+        if (Accounts.isOwed(id)) throw fields.invalid(name, "may not be an owed: account");
+        return id;
+    }
+
     static boolean isAccount(String id) {
         String debtor = Accounts.debtorOf(id);
         if (isPlainAccount(debtor)) return true;
         AccountDefinition builtIn = Accounts.builtIn(debtor);
-        return builtIn != null && CURRENCIES.containsKey(builtIn.currency());
+        return builtIn != null && Currencies.DECIMALS.containsKey(builtIn.currency());
     }
 
     private static boolean isPlainAccount(String id) {

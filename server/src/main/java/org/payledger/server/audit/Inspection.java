@@ -1,11 +1,11 @@
 package org.payledger.server.audit;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ final class Inspection {
         askedNanos = System.nanoTime();
         boolean running = busy;
         return new Progress(running, records, accounts, running ? 0 : keys.keyed(), findings.all(),
-List.copyOf(uncompared), failure);
+                List.copyOf(uncompared), failure);
     }
 
     boolean abandoned() {

@@ -134,7 +134,7 @@ final class Verification {
     private Progress failed(Replica replica, Throwable failure) {
         Progress last = progress.get(replica);
         return new Progress(false, 0, 0, 0, last == null ? List.of() : last.findings(), List.of(),
-Unchecked.reason(failure));
+                Unchecked.reason(failure));
     }
 
     private long total(ToLongFunction<Progress> count) {

@@ -6,12 +6,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.payledger.server.api.Currencies;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Response;
@@ -50,8 +50,8 @@ public final class Console {
     }
 
     private static byte[] currencies() {
-        return Currency.getAvailableCurrencies().stream().filter(currency -> currency.getDefaultFractionDigits() > 0)
-                .map(currency -> currency.getCurrencyCode() + ":" + currency.getDefaultFractionDigits()).sorted()
+        return Currencies.DECIMALS.entrySet().stream().filter(currency -> currency.getValue() > 0)
+                .map(currency -> currency.getKey() + ":" + currency.getValue()).sorted()
                 .collect(Collectors.joining(",", "export const decimals = {", "};\n")).getBytes(UTF_8);
     }
 

@@ -112,7 +112,7 @@ class ApiTest {
         assertReplays(first, node.post("/v1/accounts", body));
         assertRefused(node.post("/v1/accounts", body.replace("7", "8")), 422, "account_exists");
         assertThat(List.of(node.balance("new"), node.balance("funding%3AJPY"), node.balance("owed:new"),
-                node.balance("disputes:CHF"))).containsExactly(-3L, 3L, 0L, 0L);
+                node.balance("disputes:UYW"))).containsExactly(-3L, 3L, 0L, 0L);
         for (String missing : List.of("New", "fees:ZZZ", "owed:nobody", "owed:owed:c", "a%20b", "x".repeat(129))) {
             assertRefused(node.get("/v1/accounts/" + missing), 404, "account_not_found");
         }

@@ -67,6 +67,7 @@ class BadInputTest {
             'USD'        | 'ZZZ'                               | currency
             'c'          | ''                                  | customer
             'c'          | 'c d'                               | customer
+            'm'          | 'owed:m'                            | merchant
             'm'          | 7                                   | merchant
             'm'          | 'fees:ZZZ'                          | merchant
             }            | ,'metadata':{'a':1}}                | metadata.a

@@ -1,9 +1,7 @@
 package org.payledger.server.api;
 
-import java.time.Duration;
-import java.util.function.IntFunction;
-import org.payledger.ledger.store.Store;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
@@ -19,6 +18,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.MemoryStore;
+import org.payledger.ledger.store.Store;
 
 /** Real shards with no consensus or network. */
 public final class MemoryLedger {
@@ -37,7 +37,8 @@ public final class MemoryLedger {
     public MemoryLedger(int shardCount, IntFunction<List<? extends Store>> stores) {
         slots = SlotMap.even(shardCount);
         shards = IntStream.range(0, shardCount)
-                .mapToObj(i -> stores.apply(i).stream().map(store -> new Shard(i, RULES, slots, store)).toList()).toList();
+                .mapToObj(i -> stores.apply(i).stream().map(store -> new Shard(i, RULES, slots, store)).toList())
+                .toList();
     }
 
     /** Moves the clock forward. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
@@ -32,7 +33,6 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Sums;
@@ -103,7 +103,8 @@ class AuditTest {
         return Rig.SLOTS.shardOf(SlotMap.slotOf(account));
     }
 
-    private void alterRow(int node, int shard, String account, UnaryOperator<Sums> sums, UnaryOperator<Counters> counters) {
+    private void alterRow(int node, int shard, String account, UnaryOperator<Sums> sums,
+            UnaryOperator<Counters> counters) {
         synchronized (rig.ledger) {
             Store store = rig.nodes.get(node).stores.get(shard);
             byte[] key = RowKeys.account(account);
@@ -208,11 +209,13 @@ class AuditTest {
         try (StoreView view = node.view(paid.shard()).join()) {
             for (long position = paid.position(); position <= view.lastPosition(); position++) {
                 Recorded later = requireNonNull(JournalReader.recordAt(view, paid.shard(), position));
-                if (later.cause() instanceof Cause.Seal seal) alterRecord(later, new Cause.Seal(new byte[32], seal.totals()));
+                if (later.cause() instanceof Cause.Seal seal)
+                    alterRecord(later, new Cause.Seal(new byte[32], seal.totals()));
             }
             Watch watch = new Watch(node, node.findings(paid.shard()));
             watch.compareWith(node.peers, view);
-            assertThat(brief(watch.allFindings())).containsExactly("0 DISAGREEMENT transaction " + Rig.IDS.format(paid));
+            assertThat(brief(watch.allFindings()))
+                    .containsExactly("0 DISAGREEMENT transaction " + Rig.IDS.format(paid));
             rig.nodes.get(1).altered.clear();
             watch.compareWith(node.peers, view);
             assertThat(watch.allFindings()).isEmpty();
@@ -259,7 +262,8 @@ class AuditTest {
         byte[] forgotten = Codec.of(Claim.class)
                 .encode(new Claim(key.digest(), 0, 1));
         synchronized (rig.ledger) {
-            rig.nodes.forEach(node -> node.stores.get(Rig.SLOTS.shardOf(key.slot())).put(Table.CLAIMS, RowKeys.key(key), forgotten));
+            rig.nodes.forEach(node -> node.stores.get(Rig.SLOTS.shardOf(key.slot())).put(Table.CLAIMS, RowKeys.key(key),
+                    forgotten));
         }
         assertThat(submit("twice", payment("c5")).id()).isNotEqualTo(first.id());
         assertThat(rig.verify().findings()).singleElement().satisfies(finding -> {

@@ -2,8 +2,8 @@ package org.payledger.tools.cli;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Currency;
 import java.util.Locale;
+import org.payledger.server.api.Currencies;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -15,11 +15,11 @@ public final class Money {
 
     /** How many digits of an amount follow the decimal mark. */
     public static int decimals(String currency) {
-        try {
-            return Math.max(0, Currency.getInstance(currency).getDefaultFractionDigits());
-        } catch (IllegalArgumentException _) {
+        Integer decimals = Currencies.DECIMALS.get(currency);
+        if (decimals == null) {
             throw new CommandFailure("\"" + currency + "\" is not an ISO 4217 currency code, such as USD");
         }
+        return decimals;
     }
 
     /** Such as {@code -1,234.50 USD}. */
