@@ -1,13 +1,13 @@
 package org.payledger.storage;
 
 import java.nio.file.Path;
-import org.payledger.storage.rocks.RocksStorage;
+import org.payledger.storage.lsm.LsmStorage;
 
 /** A node's stores, with the memory budget and the background threads that they share. Thread-safe. */
 public interface Storage extends AutoCloseable {
     /** Starts the engine, with a budget for the write buffers and caches of all stores together. */
     static Storage create(long memoryBytes) {
-        return new RocksStorage(memoryBytes);
+        return new LsmStorage(memoryBytes);
     }
 
     /**
