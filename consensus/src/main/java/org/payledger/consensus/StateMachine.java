@@ -24,7 +24,8 @@ public interface StateMachine<A> {
     /**
      * Applies a committed entry. Indexes rise, with gaps. The buffer is valid only during the call.
      *
-     * @param attachment present only on the replica that proposed the entry, and only if it was not abandoned
+     * @param attachment present only on the replica that proposed the entry, and only if it was not abandoned;
+     *        it is not abandoned afterwards, even if this call throws
      */
     void apply(long index, ByteBuffer entry, @Nullable A attachment);
 
@@ -36,8 +37,8 @@ public interface StateMachine<A> {
     CompletableFuture<?> checkpoint(Path directory);
 
     /**
-     * Says that {@link #apply} will not get this attachment, or got it and threw. Its entry may be committed all the
-     * same, so the outcome is unknown. Called on any thread, and must not block.
+     * Says that {@link #apply} will not get this attachment. Its entry may be committed all the same, so the outcome
+     * is unknown. Called on any thread, and must not block.
      */
     void abandon(A attachment);
 

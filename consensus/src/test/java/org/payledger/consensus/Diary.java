@@ -37,6 +37,7 @@ final class Diary implements StateMachine<CompletableFuture<Boolean>> {
         lines.add(StandardCharsets.UTF_8.decode(entry).toString());
         if (failNext) {
             failNext = false;
+            if (applied != null) abandon(applied);
             throw new IllegalStateException("a planted failure");
         }
         if (applied != null && !applied.complete(true)) throw new IllegalStateException("an attachment came twice");

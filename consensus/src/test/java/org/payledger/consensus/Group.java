@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +40,7 @@ final class Group implements AutoCloseable {
     long checkpointLogBytes = 1 << 30;
     private final Path root;
     private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
-    private final List<String> acknowledged = new ArrayList<>();
+    private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private int written;
 
     /** Founds a group on nodes 1 to {@code size}. */

@@ -7,12 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.log.Device;
 import org.payledger.net.Lane;
 import org.payledger.storage.files.Disk;
 
@@ -54,6 +57,45 @@ class ReplicationTest {
             int old = group.leader();
             group.network.isolate(old);
             assertThat(group.read(old)).isEmpty();
+        }
+    }
+
+    @Test
+    void aReadDoesNotRideOnAnEntryThatWasProposedBeforeIt() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int old = group.leader();
+            var disk = new CompletableFuture<Void>();
+            var reached = new CompletableFuture<Void>();
+            group.devices.put(old, (file, bytes, offset) -> {
+                reached.complete(null);
+                disk.join();
+                Device.REAL.persist(file, bytes, offset);
+            });
+            // One follower acknowledges the entry, and the leader's own fsync will commit it later.
+            List<Integer> followers = group.followersOf(old);
+            group.network.lose(letter -> letter.lane() == Lane.DATA && letter.to() == followers.getLast());
+            CompletableFuture<Boolean> early = group.propose(old, "early");
+            reached.join();
+            LockSupport.parkNanos(Group.TIMEOUT.toNanos() / 2);
+            group.network.isolate(old);
+            var served = new CompletableFuture<Boolean>();
+            group.replica(old).read(() -> served.complete(true), () -> served.complete(false));
+            disk.complete(null);
+            early.join();
+            assertThat(served.join()).isFalse();
+        }
+    }
+
+    @Test
+    void readsBesideAStreamOfEntriesSeeAllThatWasAcknowledged() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int leader = group.leader();
+            var writing = CompletableFuture.runAsync(() -> group.write(300));
+            while (!writing.isDone()) {
+                List<String> before = group.acknowledged();
+                group.read(leader).ifPresent(lines -> assertThat(lines).containsSubsequence(before));
+            }
+            writing.join();
         }
     }
 

@@ -17,6 +17,7 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -67,6 +68,7 @@ public final class JRaftEngine implements Engine {
         NodeOptions options = options(patience);
         options.setFsm(callbacks);
         options.setServiceFactory(new Storages(log, new VoteAdapter(parts.log(), parts.host(), patience), checkpoints));
+        ThreadPoolsFactory.registerThreadPool(name, new Errands(parts.workers()));
         NodeManager.getInstance().addAddress(self.getEndpoint());
         NodeImpl starting = new NodeImpl(name, self);
         node = starting;

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ConsensusException;
 import org.payledger.consensus.StateMachine;
@@ -29,11 +30,22 @@ final class Applier<A> implements EngineHost {
         void run() throws Exception;
     }
 
+    /** What waits for the outcome of an entry, besides its attachment. */
+    @FunctionalInterface
+    interface Passengers {
+        /** Called once: after the entry is applied and before the next one is, or else when it is given up. */
+        void arrive(boolean applied);
+    }
+
     private final class Pending implements Proposal {
         private final byte[] bytes;
+        private final A attachment;
+        private final Passengers passengers;
 
-        Pending(byte[] bytes) {
+        Pending(byte[] bytes, A attachment, Passengers passengers) {
             this.bytes = bytes;
+            this.attachment = attachment;
+            this.passengers = passengers;
         }
 
         @Override
@@ -43,8 +55,9 @@ final class Applier<A> implements EngineHost {
 
         @Override
         public void abandon() {
-            A attachment = take(this);
-            if (attachment != null) machine.abandon(attachment);
+            if (take(this) == null) return;
+            machine.abandon(attachment);
+            passengers.arrive(false);
         }
     }
 
@@ -53,7 +66,7 @@ final class Applier<A> implements EngineHost {
     // Fair, so that a stream of entries does not starve reads.
     private final ReentrantLock lock = new ReentrantLock(true);
     private final Condition advanced = lock.newCondition();
-    private final ConcurrentHashMap<Proposal, A> inFlight = new ConcurrentHashMap<>();
+    private final ConcurrentHashMap<Proposal, Pending> inFlight = new ConcurrentHashMap<>();
     private final AtomicLong bytesInFlight = new AtomicLong();
     private final CompletableFuture<Halt> halt = new CompletableFuture<>();
     private volatile long appliedIndex = -1;
@@ -75,12 +88,13 @@ final class Applier<A> implements EngineHost {
 
     /** Registers an entry that is about to be proposed. Returns null if too much is in flight. */
     @Nullable
-    Proposal admit(byte[] entry, A attachment) {
+    Proposal admit(byte[] entry, A attachment, Supplier<Passengers> boarding) {
         if (bytesInFlight.get() >= MAX_BYTES_IN_FLIGHT || inFlight.size() >= MAX_ENTRIES_IN_FLIGHT) return null;
-        Proposal proposal = new Pending(entry);
+        Pending proposal = new Pending(entry, attachment, boarding.get());
         bytesInFlight.addAndGet(entry.length);
-        inFlight.put(proposal, attachment);
-        return halt.isDone() && take(proposal) != null ? null : proposal;
+        inFlight.put(proposal, proposal);
+        if (halt.isDone()) proposal.abandon();
+        return proposal;
     }
 
     /** Runs a task between entries. Returns false if it did not run. */
@@ -124,14 +138,16 @@ final class Applier<A> implements EngineHost {
     public void apply(long index, ByteBuffer entry, @Nullable Proposal proposal) {
         call(() -> {
             if (index <= appliedIndex) throw new IllegalStateException(index + " was applied after " + appliedIndex);
-            A attachment = proposal == null ? null : take(proposal);
+            Pending pending = proposal == null ? null : take(proposal);
             try {
-                machine.apply(index, entry, attachment);
+                machine.apply(index, entry, pending == null ? null : pending.attachment);
             } catch (Throwable e) {
-                if (attachment != null) machine.abandon(attachment);
-                throw e;
+                fail(Halt.ofStateMachine(e));
+                if (pending != null) pending.passengers.arrive(false);
+                return;
             }
             appliedIndex = index;
+            if (pending != null) pending.passengers.arrive(true);
             advanced.signalAll();
         });
     }
@@ -158,10 +174,10 @@ final class Applier<A> implements EngineHost {
         wake.run();
     }
 
-    private @Nullable A take(Proposal proposal) {
-        A attachment = inFlight.remove(proposal);
-        if (attachment != null) bytesInFlight.addAndGet(-proposal.bytes().length);
-        return attachment;
+    private @Nullable Pending take(Proposal proposal) {
+        Pending pending = inFlight.remove(proposal);
+        if (pending != null) bytesInFlight.addAndGet(-proposal.bytes().length);
+        return pending;
     }
 
     private boolean call(Call call) {

@@ -48,7 +48,7 @@ final class LocalReplica<A> implements Replica<A> {
         }
         Run<A> run = supervisor.running();
         if (run == null || !run.engine.leads()) return false;
-        Proposal proposal = run.applier.admit(entry, attachment);
+        Proposal proposal = run.applier.admit(entry, attachment, run.reads::board);
         if (proposal != null) run.engine.propose(proposal);
         return proposal != null;
     }

@@ -10,7 +10,8 @@ import org.payledger.consensus.engine.Engine;
 
 /**
  * Serves a run's reads in rounds. A round takes the reads that are waiting and only then asks for a quorum, so no read
- * relies on a round that began before it arrived.
+ * relies on a round that began before it arrived. While the log is busy its next entry is the round: a majority that
+ * takes the entry has confirmed the leader, and no other message is needed.
  */
 final class Reads {
     private static final int MAX_WAITING = 65_536;
@@ -24,6 +25,7 @@ final class Reads {
     private final boolean confirmed;
     private List<Read> waiting = new ArrayList<>();
     private boolean serving;
+    private int entriesInFlight;
 
     /** Makes a queue of reads that either need a quorum round or take the state as it is. */
     Reads(Engine engine, Applier<?> applier, Executor workers, boolean confirmed) {
@@ -34,34 +36,54 @@ final class Reads {
     }
 
     void add(Runnable task, Runnable refused) {
-        boolean full;
-        boolean start = false;
-        synchronized (this) {
-            full = waiting.size() >= MAX_WAITING;
-            if (!full) {
-                waiting.add(new Read(task, refused));
-                start = !serving;
-                serving = true;
+        if (!enqueue(new Read(task, refused))) refused.run();
+        if (claimRound()) workers.execute(this::serve);
+    }
+
+    /** Takes the waiting reads along with an entry that is about to be proposed. */
+    synchronized Applier.Passengers board() {
+        List<Read> round = takeWaiting();
+        entriesInFlight++;
+        return applied -> {
+            finish(round, applied);
+            synchronized (this) {
+                entriesInFlight--;
             }
-        }
-        if (full) refused.run();
-        if (start) workers.execute(this::serve);
+            if (claimRound()) workers.execute(this::serve);
+        };
+    }
+
+    private synchronized boolean enqueue(Read read) {
+        return waiting.size() < MAX_WAITING && waiting.add(read);
+    }
+
+    private synchronized boolean claimRound() {
+        if (serving || entriesInFlight > 0 || waiting.isEmpty()) return false;
+        serving = true;
+        return true;
     }
 
     private void serve() {
-        for (List<Read> round = take(); !round.isEmpty(); round = take()) {
-            boolean current = !confirmed || awaitCurrent();
-            for (Read read : round) {
-                if (!current || !applier.run(read.task())) read.refused().run();
-            }
-        }
+        for (List<Read> round = nextRound(); !round.isEmpty(); round = nextRound())
+            finish(round, !confirmed || awaitCurrent());
     }
 
-    private synchronized List<Read> take() {
-        List<Read> round = waiting;
-        waiting = new ArrayList<>();
+    private synchronized List<Read> nextRound() {
+        List<Read> round = entriesInFlight > 0 ? List.of() : takeWaiting();
         serving = !round.isEmpty();
         return round;
+    }
+
+    private List<Read> takeWaiting() {
+        List<Read> round = waiting;
+        waiting = new ArrayList<>();
+        return round;
+    }
+
+    private void finish(List<Read> round, boolean current) {
+        for (Read read : round) {
+            if (!current || !applier.run(read.task())) read.refused().run();
+        }
     }
 
     private boolean awaitCurrent() {
