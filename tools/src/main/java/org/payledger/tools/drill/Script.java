@@ -52,6 +52,11 @@ record Script(long seed, int payments) {
         return number % 10 == 0 && random(number).nextInt(customers()) >= spendthrifts();
     }
 
+    /** How long before its payment a racing charge is sent: from nothing to half a second, mostly little. */
+    long headStartMillis(int number) {
+        return (1L << (number / 10 % 10)) - 1;
+    }
+
     private SplittableRandom random(int number) {
         return new SplittableRandom((seed << 32) + number);
     }

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -99,12 +101,16 @@ final class Traffic {
         String key = script.key(number);
         boolean races = script.races(number);
         if (races) charges.add(new Charge(key, null, payment.amount(), payment.currency()));
-        return ledger.pay(key, payment).thenAccept(outcome -> {
-            if (!races && isShort(outcome)) return;
-            Payment made = outcome.orThrow();
-            ids.set(number, made.id());
-            if (!races) charges.add(new Charge(key, made.id(), payment.amount(), payment.currency()));
-        });
+        Executor when = races
+                ? CompletableFuture.delayedExecutor(script.headStartMillis(number), TimeUnit.MILLISECONDS)
+                : Runnable::run;
+        return CompletableFuture.completedFuture(key).thenComposeAsync(_ -> ledger.pay(key, payment), when)
+                .thenAccept(outcome -> {
+                    if (!races && isShort(outcome)) return;
+                    Payment made = outcome.orThrow();
+                    ids.set(number, made.id());
+                    if (!races) charges.add(new Charge(key, made.id(), payment.amount(), payment.currency()));
+                });
     }
 
     private static boolean isShort(Outcome<?> outcome) {

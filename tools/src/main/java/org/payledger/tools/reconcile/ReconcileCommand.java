@@ -18,6 +18,7 @@ import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.cli.Times;
+import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.reconcile.Difference.Finding;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,10 +68,13 @@ public final class ReconcileCommand implements Callable<Integer> {
                     CommandLine.ExitCode.USAGE);
         }
         Summary summary;
-        try (var report = new Report(file); var progress = new Progress(output.err(), "rows and transactions")) {
+        try (var report = new Report(file);
+                var keys = new PaymentKeys(
+                        LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)));
+                var progress = new Progress(output.err(), "rows and transactions")) {
             var run = new Reconciliation(cluster.client(), from, to, Duration.ofSeconds(latenessSeconds), this::add,
                     progress);
-            run.run(report);
+            run.run(report, keys);
             summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],
                     counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()], run.excused(),
                     report.skipped());

@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -14,15 +13,15 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.model.Page;
-import org.payledger.client.model.Payment;
 import org.payledger.client.model.Transaction;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.reconcile.Clue.Row;
 
-/** One run: reads the report, then the feed for the period, and judges each payment that either mentions. */
+/** One run: reads the report and the feed for the period, and then judges each payment that either mentions. */
 final class Reconciliation {
     private static final int MAX_LOADED_CLUES = 400_000;
     private static final int LOOK_UPS = 128;
+    private static final int KEY_LOOK_UPS = 1_024;
     private static final int FEED_READERS = 8;
     /** Partitions are cut by time into about this many slices in all, so that a few shards still fill the readers. */
     private static final int SLICES = 64;
@@ -59,16 +58,19 @@ final class Reconciliation {
         return excused.sum();
     }
 
-    void run(Report report) throws IOException {
+    void run(Report report, PaymentKeys keys) throws IOException {
         try (var spill = new Spill(MAX_LOADED_CLUES)) {
-            readReport(report, spill);
-            readFeed(spill);
+            var sides = new Workers(2);
+            sides.run(() -> readFeed(spill));
+            readReport(report, keys, spill);
+            sides.awaitAll();
             spill.forEachPayment(this::judge);
             lookUps.awaitAll();
         }
     }
 
-    private void readReport(Report report, Spill spill) {
+    private void readReport(Report report, PaymentKeys keys, Spill spill) {
+        var byKey = new Workers(KEY_LOOK_UPS);
         for (Report.Line line = report.next(); line != null; line = report.next()) {
             Row row = line.row();
             String key = line.key();
@@ -77,27 +79,14 @@ final class Reconciliation {
             } else if (key.isEmpty()) {
                 found.accept(Difference.unknown(row.of("(none named)")));
             } else {
-                lookUps.run(() -> idOf(key).ifPresentOrElse(id -> spill.add(row.of(id)),
-                        () -> found.accept(Difference.unknown(row.of("key " + key)))));
+                byKey.start(
+                        () -> keys.find(key).thenAccept(payment -> payment.ifPresentOrElse(id -> spill.add(row.of(id)),
+                                () -> found.accept(Difference.unknown(row.of("key " + key))))));
             }
             rows++;
             progress.add(1);
         }
-        lookUps.awaitAll();
-    }
-
-    private Optional<String> idOf(String key) {
-        try {
-            return ledger.paymentByKey(key).map(Payment::id);
-        } catch (LedgerException e) {
-            return absent(e, Optional.empty());
-        }
-    }
-
-    /** A refused key, or a name that is malformed or unknown, has no payment. Anything else stops the run. */
-    private static <T> T absent(LedgerException refusal, T nothing) {
-        if (List.of(400, 402, 404, 422).contains(refusal.problem().status())) return nothing;
-        throw refusal;
+        byKey.awaitAll();
     }
 
     private void readFeed(Spill spill) {
@@ -156,7 +145,8 @@ final class Reconciliation {
         try {
             return ledger.timeline(payment);
         } catch (LedgerException e) {
-            return absent(e, List.of());
+            if (e.problem().status() == 404) return List.of();
+            throw e;
         }
     }
 

@@ -1,10 +1,12 @@
 package org.payledger.tools.reconcile;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a bounded number of blocking tasks at once. After a task has failed, its failure is thrown to the submitter. */
+/** Runs a bounded number of tasks at once. After a task has failed, its failure is thrown to the submitter. */
 final class Workers {
     private final int limit;
     private final Semaphore room;
@@ -15,18 +17,18 @@ final class Workers {
         room = new Semaphore(limit);
     }
 
-    /** Waits for room, then starts the task. */
+    /** Waits for room, then starts a blocking task. */
     void run(Runnable task) {
+        start(() -> CompletableFuture.runAsync(task, Thread::startVirtualThread));
+    }
+
+    /** Waits for room, then starts a task that does not block. */
+    void start(Supplier<CompletableFuture<?>> task) {
         room.acquireUninterruptibly();
         rethrow();
-        Thread.startVirtualThread(() -> {
-            try {
-                task.run();
-            } catch (RuntimeException | Error e) {
-                failure.compareAndSet(null, e);
-            } finally {
-                room.release();
-            }
+        task.get().whenComplete((_, problem) -> {
+            if (problem != null) failure.compareAndSet(null, problem);
+            room.release();
         });
     }
 

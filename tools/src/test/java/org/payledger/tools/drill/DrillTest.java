@@ -16,7 +16,8 @@ class DrillTest {
         int status = Main.commandLine().setOut(new PrintWriter(out, true)).execute("processor", "drill",
                 "--payments=3000", "--rate=1000", "--shards=3", "--down=0", "--max-delay=500", "--gap=100",
                 "--batch=10");
-        assertThat(out.toString()).contains("Killed node", "PASSED").containsPattern("never_pushed=[1-9]")
+        assertThat(out.toString()).contains("Killed node", "PASSED").containsPattern("early=[1-9]")
+                .containsPattern("never_pushed=[1-9]")
                 .containsPattern("[1-9]\\d* planted differences");
         assertThat(status).isZero();
     }
