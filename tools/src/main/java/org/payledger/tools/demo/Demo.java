@@ -60,7 +60,7 @@ public final class Demo {
         if (healing != null && healing.url() != null && healing.url().getPort() != address.getPort()) {
             throw new CommandFailure("this cluster heals from " + healing.url() + ": give the demo another --dir");
         }
-        processor = new Processor(address, Mischief.of("--gap=3000", "--batch=20"),
+        processor = new Processor(address, Mischief.of("--fates=calm", "--gap=3000", "--batch=20"),
                 LoadSettings.of(cluster.urls(), null).trusting(ca), cluster.webhookSecret());
         ClientBuilder builder = LedgerClient.builder(cluster.urls(), cluster.apiKey());
         ledger = (ca == null ? builder : builder.trust(ca)).build();

@@ -10,13 +10,14 @@ public final class Mischief {
     private static final String DEFAULT = " Default: ${DEFAULT-VALUE}";
 
     enum Mix {
-        STANDARD, EVENTFUL
+        STANDARD, CALM, EVENTFUL
     }
 
     @Option(names = "--seed", description = "Decides every charge's fate." + DEFAULT)
     long seed = 1;
 
-    @Option(names = "--fates", description = "standard: the benchmark's mix; eventful: every kind of fact." + DEFAULT)
+    @Option(names = "--fates", description = "standard: the benchmark's mix; calm or eventful: every kind of fact, rarely or often."
+            + DEFAULT)
     Mix mix = Mix.EVENTFUL;
 
     @Option(names = "--gap", paramLabel = "MS", description = "Time between the facts of one charge." + DEFAULT)
@@ -64,7 +65,11 @@ public final class Mischief {
     }
 
     public Fates fates() {
-        return mix == Mix.STANDARD ? Fates.standard(seed) : Fates.eventful(seed);
+        return switch (mix) {
+            case STANDARD -> Fates.standard(seed);
+            case CALM -> Fates.calm(seed);
+            case EVENTFUL -> Fates.eventful(seed);
+        };
     }
 
     public void validate() {

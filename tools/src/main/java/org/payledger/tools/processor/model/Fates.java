@@ -22,6 +22,11 @@ public record Fates(long seed, double failed, double refunded, double disputed, 
         return new Fates(seed, 0, 0.05, 0.005, 0);
     }
 
+    /** Every kind of fate, the odd ones rarely. */
+    public static Fates calm(long seed) {
+        return new Fates(seed, 0.02, 0.05, 0.005, 0.1);
+    }
+
     /** Every kind of fate, often. */
     public static Fates eventful(long seed) {
         return new Fates(seed, 0.06, 0.12, 0.04, 0.45);
