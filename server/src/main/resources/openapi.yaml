@@ -685,6 +685,55 @@ paths:
                 count: {type: integer, minimum: 1, maximum: 4096}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
+  /v1/cluster/cuts:
+    post:
+      operationId: requestCut
+      summary: Have this node's replica of a shard keep its files as of a time, for `payledger backup` (admin)
+      description: Repeat it until the answer has a manifest. 409 `cut_missed` if the shard has passed the time.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard, time_micros]
+              additionalProperties: false
+              properties:
+                shard: {type: integer, minimum: 0, maximum: 4095}
+                time_micros: {type: integer, format: int64, minimum: 1, description: Microseconds since 1970.}
+      responses:
+        '200':
+          description: The cut.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: {type: string}
+                  manifest: {type: [string, 'null'], description: The file that lists the others.}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster/cuts/{id}:
+    get:
+      operationId: readCut
+      summary: Read 256 KiB of one of a cut's files (admin)
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - {name: file, in: query, required: true, schema: {type: string}}
+        - {name: part, in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        '200':
+          description: The part. A shorter one is the last.
+          content: {application/octet-stream: {}}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: releaseCut
+      summary: Free a cut's files, as the node also does after five minutes without a call (admin)
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200': {description: The cut is released or unknown.}
+        default: {$ref: '#/components/responses/Problem'}
 
   /v1/verifications:
     post:

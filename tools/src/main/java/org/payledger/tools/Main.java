@@ -3,6 +3,8 @@ package org.payledger.tools;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import org.payledger.tools.accounts.AccountCommand;
+import org.payledger.tools.backup.BackupCommand;
+import org.payledger.tools.backup.RestoreCommand;
 import org.payledger.tools.bench.BenchCommand;
 import org.payledger.tools.chaos.ChaosCommand;
 import org.payledger.tools.cli.CommandFailure;
@@ -51,6 +53,8 @@ import picocli.CommandLine.ScopeType;
         SnapshotCommand.class,
         ExportCommand.class,
         VerifyCommand.class,
+        BackupCommand.class,
+        RestoreCommand.class,
         KeysCommand.class,
         BenchCommand.class,
         ChaosCommand.class,

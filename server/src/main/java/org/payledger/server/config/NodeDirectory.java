@@ -47,6 +47,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("api-keys");
     }
 
+    /** Links to the files that backups are copying. */
+    public Path cuts() {
+        return data().resolve("cuts");
+    }
+
     public Path consensus() {
         return data().resolve("consensus");
     }

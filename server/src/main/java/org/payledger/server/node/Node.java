@@ -36,6 +36,8 @@ import org.payledger.net.Address;
 import org.payledger.net.NettyNetwork;
 import org.payledger.server.api.ApiServer;
 import org.payledger.server.audit.Auditor;
+import org.payledger.server.backup.CutRoutes;
+import org.payledger.server.backup.Cuts;
 import org.payledger.server.cluster.Caretaker;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
@@ -130,6 +132,9 @@ public final class Node implements AutoCloseable {
         var routes = new Routes();
         new ClusterApi(cluster, census, background).addTo(routes);
         auditor.addTo(routes);
+        var cuts = new Cuts(directory.cuts());
+        keep(new Chore("delete finished backups' links", Duration.ofSeconds(1), cuts::sweep));
+        new CutRoutes(cuts, hosts::get).addTo(routes);
         Console.addTo(routes);
         InstantSource clusterTime = () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS);
         keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));

@@ -35,6 +35,18 @@ final class Run extends Counted {
         }
     }
 
+    /** Tests every checksum in a file. */
+    static void verify(Path path, RunInfo info) throws IOException {
+        Run run = new Run(path, info, _ -> {});
+        try {
+            BlockReader reader = new BlockReader(run);
+            for (int block = 0; block < info.blocks(); block++)
+                reader.check(block);
+        } finally {
+            run.close();
+        }
+    }
+
     private MemorySegment readSummary(Path path) throws IOException {
         if (Files.notExists(path)) throw file.damaged("the file is missing");
         if (Files.size(path) != info.fileBytes()) {

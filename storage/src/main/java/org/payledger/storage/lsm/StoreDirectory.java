@@ -85,24 +85,13 @@ final class StoreDirectory {
     private synchronized Run adopt(RunInfo info, Path source) throws IOException {
         Path own = home.resolve(info.file());
         if (Files.exists(own) && Files.exists(source) && Files.isSameFile(own, source)) return open(info);
-        verify(info, source);
+        Run.verify(source, info);
         Disk.sync(source);
         Files.move(Files.createLink(home.resolve(newName("link")), source), own, StandardCopyOption.ATOMIC_MOVE);
         afterChange.run();
         Run run = open(info);
         run.file.closeIdle();
         return run;
-    }
-
-    private static void verify(RunInfo info, Path file) throws IOException {
-        Run run = new Run(file, info, _ -> {});
-        try {
-            BlockReader reader = new BlockReader(run);
-            for (int block = 0; block < info.blocks(); block++)
-                reader.check(block);
-        } finally {
-            run.close();
-        }
     }
 
     /** Writes and opens a run, or returns null if it is given no rows. The caller releases it. */

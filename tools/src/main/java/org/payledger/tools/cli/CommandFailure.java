@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.payledger.client.LedgerException;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.UnknownFormat;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
 
@@ -37,6 +39,8 @@ public final class CommandFailure extends RuntimeException {
         CommandFailure known = switch (cause) {
             case CommandFailure own -> own;
             case LedgerException e -> new CommandFailure(e.problem().toString(), e.retryable() ? UNKNOWN : 1);
+            case DamagedStore e -> new CommandFailure(String.valueOf(e.getMessage()));
+            case UnknownFormat e -> new CommandFailure(String.valueOf(e.getMessage()));
             case NoSuchFileException e -> new CommandFailure("no such file: " + e.getFile());
             case AccessDeniedException e -> new CommandFailure("permission denied: " + e.getFile());
             case IOException e -> new CommandFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));

@@ -37,6 +37,13 @@ public record ClusterDirectory(Path root) {
         public static final Security PLAIN_TEXT = new Security(false, null);
     }
 
+    /** Gives a restored cluster its shards' first states. */
+    @FunctionalInterface
+    public interface Seed {
+        /** Fills an empty directory with a checkpoint's files. */
+        void write(int shard, Path directory) throws IOException;
+    }
+
     private static final String AUTHORITY = "ca.pem";
     private static final NodeConfig.TlsFiles TLS_FILES = new NodeConfig.TlsFiles(AUTHORITY, "node.pem", "node.key");
 
@@ -71,9 +78,10 @@ public record ClusterDirectory(Path root) {
      * Writes a new cluster, or nothing if it fails. This is the only place where its first shards are founded.
      *
      * @param empty a map with no nodes
+     * @param seed null for an empty ledger
      */
-    public ClusterMap found(ClusterMap empty, List<Site> sites, Security security, String jvmOptions)
-            throws IOException {
+    public ClusterMap found(ClusterMap empty, List<Site> sites, Security security, String jvmOptions,
+            @Nullable Seed seed) throws IOException {
         Site.requireDistinct(sites);
         createPrivately(root);
         if (holdsCluster() || !nodes().isEmpty())
@@ -88,6 +96,8 @@ public record ClusterDirectory(Path root) {
         var draft = new ClusterDirectory(Files.createTempDirectory(root, ".draft"));
         try {
             draft.write(map, sites, access, security, jvmOptions);
+            for (int shard = 0; shard < map.placements().size(); shard++)
+                draft.found(map, shard, seed);
             for (Path file : Disk.list(draft.root))
                 Files.move(file, root.resolve(file.getFileName()));
         } finally {
@@ -145,9 +155,21 @@ public record ClusterDirectory(Path root) {
             Site site = sites.get(id);
             writeNode(map, id, site, model,
                     security.tls() ? identityOf(site.http().host(), security.certificates()) : null, jvmOptions);
-            for (int shard : map.shardsOn(id))
-                Consensus.found(node(id).consensus(), shard, id, map.holdersOf(shard));
         }
+    }
+
+    private void found(ClusterMap map, int shard, @Nullable Seed seed) throws IOException {
+        List<Integer> holders = map.holdersOf(shard);
+        if (seed == null) {
+            for (int id : holders)
+                Consensus.found(node(id).consensus(), shard, id, holders);
+            return;
+        }
+        Path state = Files.createDirectory(root.resolve("seed"));
+        seed.write(shard, state);
+        for (int id : holders)
+            Consensus.found(node(id).consensus(), shard, id, holders, state);
+        Disk.deleteTree(state);
     }
 
     private void writeNode(ClusterMap map, int id, Site site, NodeConfig model, Authority.@Nullable Identity identity,

@@ -33,16 +33,22 @@ public final class InitCommand implements Callable<Integer> {
         List<Site> sites = nodes.sites();
         var directory = new ClusterDirectory(dir);
         ClusterMap map = directory.found(ledger.newMap(sites.size(), sites.size()), sites, nodes.security(),
-                JvmOptions.forOwnMachine());
-        PrintWriter out = spec.commandLine().getOut();
-        out.printf("Wrote a cluster of %d nodes and %d shards, with %s.%n", sites.size(), map.placements().size(),
+                JvmOptions.forSites(sites), null);
+        report(spec.commandLine().getOut(), directory, map, nodes.security());
+        return 0;
+    }
+
+    /** Says what was written, and what to do next. */
+    public static void report(PrintWriter out, ClusterDirectory directory, ClusterMap map,
+            ClusterDirectory.Security security) {
+        out.printf("Wrote a cluster of %d nodes and %d shards, with %s.%n", map.members().size(),
+                map.placements().size(),
                 describeReplicas(map));
         for (Member member : map.members())
-            out.printf("  %s  %s%n", dir.resolve("node-" + member.id()), member.url());
+            out.printf("  %s  %s%n", directory.root().resolve("node-" + member.id()), member.url());
         out.println("Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
-        out.println("Clients need " + directory.accessFile() + (nodes.security().tls() ? " and ca.pem." : "."));
+        out.println("Clients need " + directory.accessFile() + (security.tls() ? " and ca.pem." : "."));
         out.flush();
-        return 0;
     }
 
     static String describeReplicas(ClusterMap map) {

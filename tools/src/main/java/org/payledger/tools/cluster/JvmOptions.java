@@ -2,6 +2,7 @@ package org.payledger.tools.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 
 /** The contents of a node's {@code jvm.options}, and the number of shards that suits a machine. */
 public final class JvmOptions {
@@ -16,6 +17,13 @@ public final class JvmOptions {
             """;
 
     private JvmOptions() {}
+
+    /** For the nodes of a new cluster, which share this machine if they are on loopback. */
+    public static String forSites(List<Site> sites) {
+        return sites.size() > 1 && sites.getFirst().http().isLoopback()
+                ? forSharedMachine(sites.size())
+                : forOwnMachine();
+    }
 
     /** Half of the memory is left for filters, socket buffers and the page cache. */
     public static String forOwnMachine() {

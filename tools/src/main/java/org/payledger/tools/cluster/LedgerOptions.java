@@ -11,10 +11,12 @@ import picocli.CommandLine.Option;
 
 /** The choices that are made once, when a ledger is made. */
 public final class LedgerOptions {
+    public static final String REPLICAS = "Copies of each shard: 3 or 5. Default: 3, or 1 on one node.";
+
     @Option(names = "--shards", paramLabel = "N", description = "Default: one a node, or more if `up` finds many cores.")
     private @Nullable Integer shards;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard: 3 or 5. Default: 3, or 1 on one node.")
+    @Option(names = "--replicas", paramLabel = "N", description = REPLICAS)
     private @Nullable Integer replicas;
 
     @Option(names = "--retention", paramLabel = "DAYS", description = "How long keys are kept, or `forever`. Default: 30")
@@ -37,11 +39,11 @@ public final class LedgerOptions {
             rules = new LedgerRules(rules.ledgerId(), rules.windowMicros(), retentionMicros(retention),
                     rules.pendingMicros(), rules.idleMicros());
         }
-        return ClusterMap.empty(replicas(nodes), rules, SlotMap.even(count), SlotMap.even(count));
+        return ClusterMap.empty(replicas(replicas, nodes), rules, SlotMap.even(count), SlotMap.even(count));
     }
 
     /** How many copies a cluster of so many nodes keeps. */
-    public int replicas(int nodes) {
+    public static int replicas(@Nullable Integer replicas, int nodes) {
         int count = replicas != null ? replicas : nodes == 1 ? 1 : 3;
         if (count != 3 && count != 5 && !(count == 1 && nodes == 1))
             throw new CommandFailure("--replicas must be 3 or 5");

@@ -77,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
                 .mapToObj(http -> new Site(new Address("127.0.0.1", http), new Address("127.0.0.1", http + nodes), ""))
                 .toList();
         new ClusterDirectory(dir).found(map, sites, new ClusterDirectory.Security(tls, null),
-                JvmOptions.forSharedMachine(nodes));
+                JvmOptions.forSharedMachine(nodes), null);
     }
 
     /** The first of a run of free ports, below those that the system gives to outgoing connections. */

@@ -1,0 +1,95 @@
+package org.payledger.server.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.http.Fields;
+import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
+import org.payledger.server.http.Query;
+import org.payledger.server.http.Request;
+import org.payledger.server.http.Response;
+import org.payledger.server.http.Routes;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointFiles;
+
+/** The endpoints that {@code payledger backup} calls. Each concerns only the replicas on the node that is called. */
+public final class CutRoutes {
+    public static final String PATH = "/v1/cluster/cuts";
+    /** A file is read in parts of this size. A shorter part is the last. */
+    public static final int PART_BYTES = 1 << 18;
+
+    /** The answer to a request for a cut, which names its manifest once it is ready. */
+    public record CutState(String id, @Nullable String manifest) {}
+
+    private interface FileWork {
+        Response run() throws IOException;
+    }
+
+    private final Cuts cuts;
+    private final IntFunction<@Nullable ShardHost> hosts;
+
+    public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts) {
+        this.cuts = cuts;
+        this.hosts = hosts;
+    }
+
+    public void addTo(Routes routes) {
+        routes.post(PATH, Permission.ADMIN, this::cut);
+        routes.get(PATH + "/{id}", Permission.ADMIN, this::read);
+        routes.delete(PATH + "/{id}", Permission.ADMIN, request -> {
+            cuts.release(request.parameter());
+            return Response.of(200, Map.of()).now();
+        });
+    }
+
+    private CompletableFuture<Response> cut(Request request) {
+        Fields body = request.fields("shard", "time_micros");
+        int shard = (int) body.integer("shard", 0, ClusterMap.MAX_SHARDS - 1);
+        long timeMicros = body.integer("time_micros", 1, Long.MAX_VALUE);
+        ShardHost host = hosts.apply(shard);
+        if (host == null) throw new Problem(404, "not_found", "this node has no replica of shard " + shard);
+        String id = Cuts.idOf(shard, timeMicros);
+        return cuts.request(host, timeMicros)
+                .thenCompose(ready -> offLoop(() -> Response.of(200, new CutState(id, ready ? manifestOf(id) : null))));
+    }
+
+    private String manifestOf(String id) throws IOException {
+        return Disk.list(cuts.directoryOf(id)).stream().map(file -> file.getFileName().toString())
+                .filter(CheckpointFiles::isManifest).findFirst().orElseThrow();
+    }
+
+    private CompletableFuture<Response> read(Request request) {
+        Query query = request.query("file", "part");
+        String name = query.get("file");
+        if (name == null || !name.matches("[a-z0-9_-]{1,100}\\.[a-z]{1,20}")) {
+            throw Problem.invalid("'file' must be the name of one of the cut's files");
+        }
+        long offset = (long) query.integer("part", 0, Integer.MAX_VALUE, 0) * PART_BYTES;
+        Path file = cuts.directoryOf(request.parameter()).resolve(name);
+        return offLoop(() -> {
+            if (Files.notExists(file)) throw new Problem(404, "not_found", "the cut has no file " + name);
+            try (InputStream in = Files.newInputStream(file)) {
+                in.skipNBytes(Math.min(offset, Files.size(file)));
+                return new Response(200, "application/octet-stream", in.readNBytes(PART_BYTES));
+            }
+        });
+    }
+
+    private static CompletableFuture<Response> offLoop(FileWork work) {
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                return work.run();
+            } catch (IOException e) {
+                throw Problem.unavailable("the cut cannot be read: " + e);
+            }
+        }, task -> Thread.ofPlatform().name("backup").daemon().start(task));
+    }
+}

@@ -1,0 +1,93 @@
+package org.payledger.server.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.http.Problem;
+import org.payledger.storage.files.Disk;
+
+/** The cuts that this node holds or waits for. They are hard links, and do not survive a restart. Thread-safe. */
+public final class Cuts {
+    /** A cut keeps files that the store has finished with, so one whose backup has died must go. */
+    private static final Duration ABANDONED = Duration.ofMinutes(5);
+    private static final int MAX_CUTS = 256;
+
+    private static final class Cut {
+        volatile long usedNanos = System.nanoTime();
+        volatile boolean released;
+        volatile @Nullable CompletableFuture<Void> export;
+    }
+
+    private final Path root;
+    private final Map<String, Cut> cuts = new ConcurrentHashMap<>();
+
+    /** The directory must be on the stores' file system. */
+    public Cuts(Path root) throws IOException {
+        this.root = root;
+        Disk.deleteTree(root);
+    }
+
+    static String idOf(int shard, long timeMicros) {
+        return shard + "-" + timeMicros;
+    }
+
+    /** Asks for a cut, or asks again. Completes with whether it is ready. */
+    CompletableFuture<Boolean> request(ShardHost host, long timeMicros) {
+        String id = idOf(host.number(), timeMicros);
+        if (cuts.size() >= MAX_CUTS && !cuts.containsKey(id))
+            throw Problem.overloaded("too many backups are under way");
+        return host.locally((shard, store) -> {
+            Cut cut = cuts.computeIfAbsent(id, _ -> new Cut());
+            cut.usedNanos = System.nanoTime();
+            // Each request arms the shard again, since a restore replaces it and another backup displaces this one.
+            if (cut.export != null || shard.cutAt(timeMicros,
+                    () -> cuts.computeIfPresent(id, (_, wanted) -> {
+                        wanted.export = store.export(root.resolve(id));
+                        return wanted;
+                    }))) {
+                return cut;
+            }
+            cuts.remove(id);
+            throw new Problem(409, "cut_missed", "shard " + host.number() + " has passed that time");
+        }).thenApply(Cuts::isReady);
+    }
+
+    /** The directory of a cut that is ready. */
+    Path directoryOf(String id) {
+        Cut cut = cuts.get(id);
+        if (cut == null || !isReady(cut))
+            throw new Problem(404, "not_found", "no cut " + Problem.quote(id) + " is ready");
+        cut.usedNanos = System.nanoTime();
+        return root.resolve(id);
+    }
+
+    void release(String id) {
+        Cut cut = cuts.get(id);
+        if (cut != null) cut.released = true;
+    }
+
+    /** Deletes the cuts that were released or abandoned. One thread at a time calls it. */
+    public void sweep() throws IOException {
+        for (Map.Entry<String, Cut> entry : Map.copyOf(cuts).entrySet()) {
+            Cut cut = entry.getValue();
+            if (!cut.released && System.nanoTime() - cut.usedNanos < ABANDONED.toNanos()) continue;
+            cuts.remove(entry.getKey());
+            CompletableFuture<Void> export = cut.export;
+            if (export != null) export.exceptionally(_ -> null).join();
+            Disk.deleteTree(root.resolve(entry.getKey()));
+        }
+    }
+
+    private static boolean isReady(Cut cut) {
+        CompletableFuture<Void> export = cut.export;
+        if (export != null && export.isCompletedExceptionally()) {
+            throw Problem.unavailable("the cut failed: " + export.exceptionNow().getMessage());
+        }
+        return export != null && export.isDone();
+    }
+}

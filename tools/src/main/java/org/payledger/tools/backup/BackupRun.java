@@ -1,0 +1,139 @@
+package org.payledger.tools.backup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.LedgerClient;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.tools.backup.CutClient.NodeFailure;
+import org.payledger.tools.cli.CommandFailure;
+
+/**
+ * Takes one backup. It picks a time just ahead of the ledger's, has one replica of each shard cut at that time, and
+ * copies the cuts. After a failure it starts again with a later time and other replicas, and keeps what it copied.
+ */
+final class BackupRun {
+    private static final int ATTEMPTS = 6;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private interface ShardTask<T> {
+        T run(int shard) throws IOException, NodeFailure, InterruptedException;
+    }
+
+    private final LedgerClient ledger;
+    private final ShardCopier copier;
+    private final @Nullable Backup previous;
+    private final Consumer<String> warn;
+    private final Map<String, Integer> failures = new HashMap<>();
+    /** How far ahead the time is, which is how long there is to tell every shard. */
+    private Duration lead = Duration.ofSeconds(1);
+
+    BackupRun(LedgerClient ledger, ShardCopier copier, @Nullable Backup previous, Consumer<String> warn) {
+        this.ledger = ledger;
+        this.copier = copier;
+        this.previous = previous;
+        this.warn = warn;
+    }
+
+    Backup take() throws IOException, InterruptedException {
+        for (int attempt = 1;; attempt++) {
+            try {
+                return attempt();
+            } catch (NodeFailure e) {
+                if (attempt == ATTEMPTS)
+                    throw new CommandFailure(String.valueOf(e.getMessage()), CommandFailure.UNKNOWN);
+                warn.accept("Starting again after a failure at " + e.getMessage());
+            }
+        }
+    }
+
+    private Backup attempt() throws IOException, NodeFailure, InterruptedException {
+        ClusterMap map = map();
+        if (previous != null && previous.rules().ledgerId() != map.rules().ledgerId()) {
+            throw new CommandFailure(copier.vault().root() + " holds the backups of another ledger");
+        }
+        int shards = map.placements().size();
+        List<String> nodes = IntStream.range(0, shards).mapToObj(shard -> sourceOf(map, shard)).toList();
+        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, ledger.snapshot().asOf().plus(lead));
+        Map<Integer, String> cuts = new ConcurrentHashMap<>();
+        try {
+            everyShard(shards, shard -> {
+                cuts.put(shard, copier.client().request(nodes.get(shard), shard, timeMicros).id());
+                return true;
+            });
+            List<Backup.Part> parts = everyShard(shards,
+                    shard -> copier.copy(nodes.get(shard), shard, timeMicros, PATIENCE.plus(lead)));
+            if (map().placements().size() != shards) throw shardsAreBeingAdded();
+            SlotMap slots = new SlotMap(map.slots().version(), shards, map.slots().ranges());
+            return new Backup(timeMicros, map.rules(), map.genesis(), slots, parts);
+        } finally {
+            for (Map.Entry<Integer, String> cut : cuts.entrySet()) {
+                copier.client().release(nodes.get(cut.getKey()), cut.getValue());
+            }
+        }
+    }
+
+    private ClusterMap map() {
+        return ConfigFiles.MAPPER.treeToValue(ledger.get("/v1/cluster"), ClusterMap.class);
+    }
+
+    private String sourceOf(ClusterMap map, int shard) {
+        String usual = previous != null && shard < previous.shards().size()
+                ? previous.shards().get(shard).nodeUrl()
+                : "";
+        List<Integer> members = map.placements().get(shard).members();
+        return IntStream.range(0, members.size())
+                .mapToObj(i -> map.member(members.get((shard + i) % members.size())).url())
+                .min(Comparator.<String>comparingInt(url -> failures.getOrDefault(url, 0))
+                        .thenComparing(url -> !url.equals(usual)))
+                .orElseThrow(BackupRun::shardsAreBeingAdded);
+    }
+
+    private static CommandFailure shardsAreBeingAdded() {
+        return new CommandFailure("shards are being added; run the backup again", CommandFailure.UNKNOWN);
+    }
+
+    /** Runs a task for all shards at once and to their ends, so that one attempt learns of every node that fails. */
+    private <T> List<T> everyShard(int shards, ShardTask<T> task)
+            throws IOException, NodeFailure, InterruptedException {
+        List<Future<T>> futures;
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            futures = IntStream.range(0, shards).mapToObj(shard -> threads.submit(() -> task.run(shard))).toList();
+        }
+        List<T> results = new ArrayList<>();
+        List<NodeFailure> failed = new ArrayList<>();
+        for (Future<T> future : futures) {
+            try {
+                results.add(future.get());
+            } catch (ExecutionException e) {
+                switch (e.getCause()) {
+                    case NodeFailure failure -> failed.add(failure);
+                    case IOException failure -> throw failure;
+                    case RuntimeException failure -> throw failure;
+                    case null, default -> throw new IllegalStateException(e);
+                }
+            }
+        }
+        if (failed.isEmpty()) return results;
+        if (failed.stream().anyMatch(failure -> failure.late)) lead = lead.multipliedBy(2);
+        failed.stream().filter(failure -> !failure.late)
+                .forEach(failure -> failures.merge(failure.nodeUrl, 1, Integer::sum));
+        throw failed.getFirst();
+    }
+}

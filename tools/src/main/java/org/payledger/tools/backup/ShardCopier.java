@@ -1,0 +1,83 @@
+package org.payledger.tools.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.payledger.server.backup.CutRoutes;
+import org.payledger.server.backup.CutRoutes.CutState;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.lsm.CheckpointFiles;
+import org.payledger.tools.backup.CutClient.NodeFailure;
+
+/**
+ * Brings cuts into a vault. A file gets its name there only once it has been checked and synced.
+ *
+ * @param reread whether files that the vault has are checked again, and not just measured
+ * @param copied told of each part's bytes, on any thread
+ */
+record ShardCopier(CutClient client, Vault vault, boolean reread, LongConsumer copied) {
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** Waits for a cut that has been asked for, and copies the files that the vault lacks. */
+    Backup.Part copy(String node, int shard, long timeMicros, Duration patience)
+            throws IOException, NodeFailure, InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        CutState cut = client.request(node, shard, timeMicros);
+        while (cut.manifest() == null) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new NodeFailure(node, "the clock of shard " + shard + " stands still; has it a leader?", false);
+            }
+            Thread.sleep(POLL);
+            cut = client.request(node, shard, timeMicros);
+        }
+        Backup.Part part = new Backup.Part(node, cut.manifest());
+        try {
+            Path manifest = download(node, cut.id(), part.manifest());
+            CheckpointFiles files = new CheckpointFiles(manifest);
+            for (String name : files.names()) {
+                if (isHeld(files, name)) continue;
+                Path copy = download(node, cut.id(), name);
+                files.verify(name, copy);
+                keep(copy, name);
+            }
+            keep(manifest, part.manifest());
+        } catch (DamagedStore e) {
+            throw new NodeFailure(node, "shard " + shard + " sent a bad file: " + e.getMessage(), false);
+        }
+        return part;
+    }
+
+    private boolean isHeld(CheckpointFiles files, String name) throws IOException {
+        Path file = vault.files().resolve(name);
+        if (Files.notExists(file) || Files.size(file) != files.bytesOf(name)) return false;
+        try {
+            if (reread) files.verify(name, file);
+            return true;
+        } catch (DamagedStore _) {
+            return false;
+        }
+    }
+
+    private Path download(String node, String cut, String name) throws IOException, NodeFailure, InterruptedException {
+        Path draft = vault.files().resolve(name + ".draft");
+        try (OutputStream out = Files.newOutputStream(draft)) {
+            for (int part = 0, length = CutRoutes.PART_BYTES; length == CutRoutes.PART_BYTES; part++) {
+                byte[] bytes = client.read(node, cut, name, part);
+                out.write(bytes);
+                length = bytes.length;
+                copied.accept(length);
+            }
+        }
+        return draft;
+    }
+
+    private void keep(Path draft, String name) throws IOException {
+        Disk.sync(draft);
+        Files.move(draft, vault.files().resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,98 @@
+package org.payledger.tools.backup;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.SealedFile;
+import org.payledger.storage.lsm.CheckpointFiles;
+import org.payledger.tools.cli.CommandFailure;
+
+/** A directory with a small file for each backup, which is written last, and the files that they share. */
+record Vault(Path root) {
+    private static final String SUFFIX = ".backup";
+    private static final SealedFile FORMAT = new SealedFile(0x504c424b, 1);
+    private static final Codec<Backup> CODEC = Codec.of(Backup.class);
+    private static final DateTimeFormatter NAME = DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSSSS'Z'")
+            .withZone(ZoneOffset.UTC);
+
+    /** Creates the vault if need be, and keeps other writers out until the result is closed. */
+    FileChannel lock() throws IOException {
+        if (Files.notExists(root)) {
+            Disk.createDirectories(root);
+            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+        }
+        if (!Files.isDirectory(root)) throw new CommandFailure(root + " is not a directory");
+        Disk.createDirectories(files());
+        FileChannel channel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        try {
+            if (channel.tryLock() != null) return channel;
+        } catch (OverlappingFileLockException _) {
+            // The other backup runs in this process.
+        }
+        channel.close();
+        throw new CommandFailure("another backup is writing to " + root);
+    }
+
+    /** Named so that no directory of the user's is mistaken for it, and pruned. */
+    Path files() {
+        return root.resolve("payledger-files");
+    }
+
+    /** Oldest first. */
+    List<Path> backups() throws IOException {
+        return Disk.list(root).stream().filter(Vault::isBackup).toList();
+    }
+
+    static boolean isBackup(Path file) {
+        return file.toString().endsWith(SUFFIX);
+    }
+
+    static Backup read(Path file) throws IOException {
+        return CODEC.decode(FORMAT.read(file));
+    }
+
+    CheckpointFiles filesOf(Backup.Part part) throws IOException {
+        return new CheckpointFiles(files().resolve(part.manifest()));
+    }
+
+    /** Completes a backup whose files are all here and synced. */
+    Path add(Backup backup) throws IOException {
+        Path file = root.resolve(NAME.format(Instant.EPOCH.plus(backup.timeMicros(), ChronoUnit.MICROS)) + SUFFIX);
+        Disk.sync(files());
+        FORMAT.write(file, CODEC.encode(backup));
+        return file;
+    }
+
+    /** Deletes all but the newest backups, and then every file that no backup needs. */
+    void prune(int keep) throws IOException {
+        List<Path> all = backups();
+        List<Path> kept = all.subList(Math.max(0, all.size() - keep), all.size());
+        Set<String> needed = new HashSet<>();
+        for (Path file : kept) {
+            for (Backup.Part part : read(file).shards()) {
+                needed.add(part.manifest());
+                needed.addAll(filesOf(part).names());
+            }
+        }
+        for (Path file : all.subList(0, all.size() - kept.size()))
+            Files.delete(file);
+        Disk.sync(root);
+        for (Path file : Disk.list(files())) {
+            if (!needed.contains(file.getFileName().toString())) Files.delete(file);
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package org.payledger.tools.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.Outcome;
+import org.payledger.client.model.Balance;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Payment;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(240)
+class BackupTest {
+    private static final int CUSTOMERS = 40;
+    private static final int ROUND = 20;
+
+    @TempDir
+    Path root;
+
+    private final Map<Integer, Payment> paid = new ConcurrentHashMap<>();
+
+    private static NewPayment payment(int number) {
+        return new NewPayment("customer-" + number % CUSTOMERS, "shop", 100, 3, "USD");
+    }
+
+    /** Pays on every shard, and pays the merchant out, which moves spending rights between them. */
+    private void round(LedgerClient ledger, int round) {
+        IntStream.range(round * ROUND, (round + 1) * ROUND)
+                .mapToObj(i -> ledger.pay("key-" + i, payment(i)).thenAccept(done -> paid.put(i, done.orThrow())))
+                .toList().forEach(CompletableFuture::join);
+        ledger.transfer("payout-" + round, new NewTransfer("shop", "bank", 90 * ROUND, "USD")).join().orThrow();
+    }
+
+    private static Map<String, BigInteger> balances(LedgerClient ledger, Instant asOf) {
+        return ledger.balances(asOf).stream().collect(toMap(Balance::id, Balance::balance));
+    }
+
+    private JsonNode backUp(TestCluster cluster, String... options) {
+        String[] command = {"backup", "--json", "--to", vault().root().toString()};
+        return Json.MAPPER.readTree(cluster.run(
+                Stream.of(command, options).flatMap(Arrays::stream).toArray(String[]::new)));
+    }
+
+    private Vault vault() {
+        return new Vault(root.resolve("vault"));
+    }
+
+    private TestCluster.Run restore(Path from) throws IOException {
+        int port = LocalCluster.freePorts(6);
+        return TestCluster.command("restore", "--from", from.toString(), "--dir", root.resolve("new").toString(),
+                "127.0.0.1:" + port, "127.0.0.1:" + (port + 2), "127.0.0.1:" + (port + 4));
+    }
+
+    @Test
+    void aBackupTakenUnderLoadRestoresTheLedgerAsOfItsTime() throws Exception {
+        Instant asOf;
+        Map<String, BigInteger> expected;
+        int rounds;
+        try (TestCluster old = TestCluster.start(root.resolve("old"), 3, 3)) {
+            LedgerClient ledger = old.client().build();
+            IntStream.range(0, CUSTOMERS).mapToObj(i -> NewAccount.customer("customer-" + i, "USD", 1_000_000_000))
+                    .map(ledger::createAccount).toList().forEach(created -> created.join().orThrow());
+            ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
+            ledger.createAccount(NewAccount.merchant("bank", "USD")).join().orThrow();
+            AtomicBoolean stop = new AtomicBoolean();
+            CompletableFuture<Integer> load = CompletableFuture.supplyAsync(() -> {
+                int round = 0;
+                while (!stop.get())
+                    round(ledger, round++);
+                round(ledger, round);
+                return round + 1;
+            }, Thread::startVirtualThread);
+
+            JsonNode first = backUp(old);
+            assertThat(first.get("copied_bytes").asLong()).isGreaterThanOrEqualTo(first.get("bytes").asLong());
+            damageIsRefusedByRestoreAndRepairedByVerify(old);
+            old.nodes().kill(1);
+            asOf = Instant.parse(backUp(old, "--keep", "1").get("as_of").asString());
+            stop.set(true);
+            rounds = load.join();
+            expected = balances(ledger, asOf);
+        }
+        assertThat(vault().backups()).hasSize(1);
+
+        assertThat(restore(vault().root()).out()).contains("Restored the ledger as of");
+        try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
+            LedgerClient ledger = restored.client().build();
+            assertThat(balances(ledger, ledger.snapshot().asOf())).isEqualTo(expected);
+            assertThat(paid.values()).anyMatch(payment -> payment.created().isAfter(asOf));
+            Map<Integer, CompletableFuture<Outcome<Payment>>> retries = paid.keySet().stream()
+                    .collect(toMap(i -> i, i -> ledger.pay("key-" + i, payment(i))));
+            paid.forEach((i, original) -> {
+                Outcome<Payment> retry = requireNonNull(retries.get(i)).join();
+                if (original.created().isAfter(asOf)) assertThat(retry.orThrow().id()).isNotEqualTo(original.id());
+                else
+                    assertThat(retry).isEqualTo(new Outcome.Applied<>(original, true));
+            });
+            assertThat(ledger.pay("key-0", payment(1)).join()).isInstanceOf(Outcome.Refused.class);
+
+            // Every payout's rights are whole: exactly what was earned can leave, and no more.
+            IntStream.range(0, rounds).forEach(round -> ledger
+                    .transfer("payout-" + round, new NewTransfer("shop", "bank", 90 * ROUND, "USD")).join().orThrow());
+            long rest = 7L * ROUND * rounds;
+            assertThat(ledger.transfer("more", new NewTransfer("shop", "bank", rest + 1, "USD")).join())
+                    .isInstanceOf(Outcome.Refused.class);
+            ledger.transfer("rest", new NewTransfer("shop", "bank", rest, "USD")).join().orThrow();
+            restored.run("verify");
+        }
+    }
+
+    private void damageIsRefusedByRestoreAndRepairedByVerify(TestCluster cluster) throws IOException {
+        Backup first = Vault.read(vault().backups().getFirst());
+        Path file = vault().filesOf(first.shards().getFirst()).names().stream()
+                .filter(name -> name.startsWith("claims"))
+                .map(vault().files()::resolve).findFirst().orElseThrow();
+        byte[] intact = Files.readAllBytes(file);
+        byte[] flipped = intact.clone();
+        flipped[9] ^= 1;
+        Files.write(file, flipped);
+        TestCluster.Run refused = restore(vault().backups().getFirst());
+        assertThat(refused.status()).isEqualTo(1);
+        assertThat(refused.err()).contains("damaged", file.getFileName().toString());
+        assertThat(root.resolve("new")).isEmptyDirectory();
+
+        Map<Path, Long> sound = new HashMap<>();
+        for (Path other : Disk.list(vault().files())) {
+            if (!other.equals(file) && !other.toString().endsWith(".draft")) {
+                sound.put(other, other.toFile().lastModified());
+            }
+        }
+        backUp(cluster, "--verify");
+        assertThat(file).hasBinaryContent(intact);
+        assertThat(sound).as("files that are not copied again")
+                .allSatisfy((other, time) -> assertThat(other.toFile().lastModified()).isEqualTo(time));
+    }
+
+    @Test
+    void restoreNamesWhatIsWrongWithItsSource() throws IOException {
+        Path notes = Files.writeString(root.resolve("notes.txt"), "x");
+        Path cutShort = Files.writeString(Files.createDirectory(root.resolve("b")).resolve("a.backup"), "x");
+        Map<Path, String> complaints = Map.of(root, "no finished backup", root.resolve("gone"), "no such file", notes,
+                "not a .backup file", cutShort, "damaged");
+        for (Path from : List.copyOf(complaints.keySet())) {
+            TestCluster.Run run = restore(from);
+            assertThat(run.status()).isEqualTo(1);
+            assertThat(run.err()).contains(complaints.get(from));
+        }
+    }
+}
