@@ -1,10 +1,7 @@
 package org.payledger.server.audit;
 
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -36,26 +33,19 @@ public final class Auditor implements AutoCloseable {
     private final Desk desk;
     private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
     private final Set<String> logged = new HashSet<>();
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final ScheduledExecutorService rounds = thread("audit");
     private final ScheduledExecutorService comparisons = thread("audit-peers");
-    private final Counter records;
-    private final Counter scrubs;
-    private final Counter auditSeconds;
-    private final Counter scrubSeconds;
+    private final Meters meters;
 
     public Auditor(Site site, Network network, MeterRegistry registry) {
         this.site = site;
+        meters = new Meters(registry);
         peers = new Peers(network);
         desk = new Desk(site, peers, shard -> watch(shard).findings());
         Gauge.builder("payledger.audit.lag", () -> status().lagMillis() / 1000.0).baseUnit("seconds")
                 .description("How far the audit of this node's replicas is behind").register(registry);
         Gauge.builder("payledger.audit.findings", () -> status().findings().size())
                 .description("What the audit has found wrong on this node").register(registry);
-        records = Counter.builder("payledger.audit.records").description("New records audited").register(registry);
-        scrubs = Counter.builder("payledger.audit.scrubs").description("Scrubs completed").register(registry);
-        auditSeconds = cpu(registry, "audit");
-        scrubSeconds = cpu(registry, "scrub");
         rounds.scheduleWithFixedDelay(this::round, ROUND.toMillis(), ROUND.toMillis(), TimeUnit.MILLISECONDS);
         comparisons.scheduleWithFixedDelay(this::compare, COMPARISON.toMillis(), COMPARISON.toMillis(),
                 TimeUnit.MILLISECONDS);
@@ -82,7 +72,7 @@ public final class Auditor implements AutoCloseable {
 
     private Watch watch(int shard) {
         return watches.computeIfAbsent(shard,
-                _ -> new Watch(site, new Findings(peers.self(), shard, new Ids(site.rules()))));
+                _ -> new Watch(site, new Findings(peers.self(), shard, new Ids(site.rules())), meters));
     }
 
     private void round() {
@@ -90,7 +80,8 @@ public final class Auditor implements AutoCloseable {
         watches.keySet().stream().filter(shard -> !shards.contains(shard)).toList().forEach(this::forget);
         for (int shard : shards) {
             try {
-                audit(shard, SCRUB_BUDGET.toNanos() / shards.size());
+                long takenNanos = System.nanoTime();
+                watch(shard).round(site.view(shard).join(), takenNanos, SCRUB_BUDGET.toNanos() / shards.size());
             } catch (CompletionException | Unchecked notCaughtUp) {
                 watch(shard).close();
             } catch (DamagedStore damage) {
@@ -110,18 +101,6 @@ public final class Auditor implements AutoCloseable {
         desk.dropAbandoned();
     }
 
-    private void audit(int shard, long scrubNanos) {
-        long takenNanos = System.nanoTime();
-        Watch watch = watch(shard);
-        StoreView view = site.view(shard).join();
-        long start = threads.getCurrentThreadCpuTime();
-        records.increment((double) watch.round(view, takenNanos));
-        long middle = threads.getCurrentThreadCpuTime();
-        if (watch.scrub(scrubNanos)) scrubs.increment();
-        auditSeconds.increment((middle - start) / 1e9);
-        scrubSeconds.increment((threads.getCurrentThreadCpuTime() - middle) / 1e9);
-    }
-
     private void forget(int shard) {
         Watch watch = watches.remove(shard);
         if (watch != null) watch.close();
@@ -135,11 +114,6 @@ public final class Auditor implements AutoCloseable {
                 LOG.debug("Could not compare shard {} with its peers", shard, e);
             }
         });
-    }
-
-    private static Counter cpu(MeterRegistry registry, String work) {
-        return Counter.builder("payledger.audit.cpu").baseUnit("seconds").description("Processor time used")
-                .tag("work", work).register(registry);
     }
 
     private static ScheduledExecutorService thread(String name) {

@@ -129,11 +129,11 @@ final class Pass {
             if (SlotMap.slotOf(account) != slot) {
                 findings.addAccount(Finding.Kind.BALANCE, account, "has a row under the wrong slot");
             } else if (row != null) {
-                tallies.settle(account, null, row, findings);
+                Tallies.check(account, tallies.remove(account), null, row, findings);
             }
             return true;
         }));
-        tallies.accounts().forEach(account -> tallies.settle(account, null, null, findings));
+        tallies.all().forEach(tally -> Tallies.check(tally.account, tally, null, null, findings));
     }
 
     private static byte[] firstKeyOf(int slot) {

@@ -1,9 +1,8 @@
 package org.payledger.server.audit;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.AccountRow;
@@ -12,39 +11,48 @@ import org.payledger.ledger.shard.AccountRow;
 final class Tallies implements Figure.Sink {
     private static final String SEVERAL = "several currencies";
 
-    private static final class Tally {
-        final WideSums sums = new WideSums(Figure.ALL.size());
-        String currency;
+    /** One account's sums. */
+    static final class Tally {
+        final String account;
+        private final WideSums sums = new WideSums(Figure.ALL.size());
+        private String currency;
 
-        Tally(String currency) {
+        private Tally(String account, String currency) {
+            this.account = account;
             this.currency = currency;
         }
     }
 
-    private final Map<String, Tally> byAccount = new HashMap<>();
+    private final Map<String, Tally> byAccount = new LinkedHashMap<>();
+    /** An entry adds to two figures, one after the other. */
+    private @Nullable Tally last;
 
     @Override
     public void add(String account, String currency, Figure figure, long amount) {
-        Tally tally = byAccount.get(account);
+        Tally tally = last != null && last.account.equals(account) ? last : byAccount.get(account);
         if (tally == null) {
-            tally = new Tally(currency);
+            tally = new Tally(account, currency);
             byAccount.put(account, tally);
         } else if (!tally.currency.equals(currency)) {
             tally.currency = SEVERAL;
         }
         tally.sums.addProduct(figure.ordinal(), amount, 1);
+        last = tally;
     }
 
-    List<String> accounts() {
-        return new ArrayList<>(byAccount.keySet());
+    /** In the order of their first entries, which is about the order in which a store holds their new rows. */
+    Collection<Tally> all() {
+        return byAccount.values();
     }
 
-    /**
-     * Checks that an account's row went from one state to another by what the journal says, and forgets the account.
-     * Null is no row.
-     */
-    void settle(String account, @Nullable AccountRow before, @Nullable AccountRow after, Findings findings) {
-        Tally tally = byAccount.remove(account);
+    @Nullable Tally remove(String account) {
+        last = null;
+        return byAccount.remove(account);
+    }
+
+    /** Checks that an account's row went from one state to another by its tally. Null is no tally, or no row. */
+    static void check(String account, @Nullable Tally tally, @Nullable AccountRow before, @Nullable AccountRow after,
+            Findings findings) {
         String fault = after == null ? "has entries but no stored balance" : fault(tally, before, after);
         if (fault != null) findings.addAccount(Finding.Kind.BALANCE, account, fault);
     }

@@ -1,45 +1,45 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.shard.AccountRow;
-import org.payledger.ledger.shard.RowKeys;
-import org.payledger.ledger.store.Table;
 import org.payledger.storage.StoreView;
 
 /**
  * The continuous audit of one local replica, and its scrub. Each round reads the records written since the last.
  *
- * <p>The leader also checks that each account that they touch changed by exactly its entries between the two views.
- * That is the costly check, and it finds faults in the posting code, which every replica would share.
+ * <p>The leader also checks the balances of each {@link Interval}. That is the costly check, and what it looks for is a
+ * fault in the posting code, which every replica would share.
  */
 final class Watch implements AutoCloseable {
-    /** Bounds a round's memory. After a longer gap, the scrub checks the balances instead. */
-    private static final long MAX_TALLIED_RECORDS = 2_000_000;
-    private static final Duration SCRUB_PAUSE = Duration.ofHours(1);
+    /** An account is read twice in each, however often it is posted to, so longer ones cost less. */
+    static final Duration INTERVAL = Duration.ofSeconds(4);
+    /** These bound an interval's memory. After a longer gap between rounds, the scrub checks the balances instead. */
+    private static final int MAX_TALLIED_ACCOUNTS = 250_000;
+    private static final long MAX_TALLIED_RECORDS = 1_000_000;
+    private static final Duration SCRUB_PERIOD = Duration.ofHours(1);
     /** How much faster the scrub works while it is looking for an account that it knows to be wrong. */
     private static final int SUSPICION_FACTOR = 10;
 
     private final Site site;
     private final Findings findings;
     private final Rights rights;
+    private final Meters meters;
 
     // Only on the audit's thread.
     private @Nullable JournalReader tail;
-    private @Nullable StoreView previous;
+    private @Nullable Interval interval;
     private @Nullable Pass scrub;
     private long scrubDueNanos = System.nanoTime();
-    private boolean led;
 
     private volatile long auditedNanos = System.nanoTime();
     private volatile List<JournalReader.Stretch> broken = List.of();
     private volatile List<Finding> disagreements = List.of();
 
-    Watch(Site site, Findings findings) {
+    Watch(Site site, Findings findings, Meters meters) {
+        this.meters = meters;
         this.site = site;
         this.findings = findings;
         this.rights = new Rights(site, findings, false);
@@ -59,45 +59,52 @@ final class Watch implements AutoCloseable {
     }
 
     /**
-     * Audits up to a view, which it takes over. Returns the number of new records.
+     * Audits up to a view, and then scrubs it for a while if a scrub is due. It takes the view over.
      *
      * @param takenNanos when the view was asked for
      */
-    long round(StoreView view, long takenNanos) {
-        try (StoreView before = previous) {
-            previous = view;
-            if (tail == null) tail = new JournalReader(findings, view);
-            long fresh = view.lastPosition() - tail.position();
-            if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
-            boolean leads = site.leads(findings.shard());
-            if (!leads && !led) {
-                tail.readTo(view, Long.MAX_VALUE, Figure.Sink.NONE);
-            } else if (before != null && fresh <= MAX_TALLIED_RECORDS) {
-                Tallies tallies = new Tallies();
-                tail.readTo(view, Long.MAX_VALUE, tallies);
-                compare(tallies, before, view);
-            } else {
-                tail.readTo(view, Long.MAX_VALUE, Figure.Sink.NONE);
-                if (fresh > 0) scrubDueNanos = takenNanos;
-            }
-            led = leads;
-            auditedNanos = takenNanos;
-            if (broken.isEmpty()) broken = tail.broken();
-            return fresh;
+    void round(StoreView view, long takenNanos, long scrubNanos) {
+        try {
+            meters.audit(() -> follow(view, takenNanos));
+            meters.scrub(() -> scrub(view, scrubNanos));
+        } finally {
+            if (interval == null || !view.equals(interval.start())) view.close();
         }
     }
 
-    /** Scrubs the last round's view for a while, if a scrub is due. Returns whether that completed one. */
-    boolean scrub(long budgetNanos) {
-        long now = System.nanoTime();
-        if (previous == null || (scrub == null && now - scrubDueNanos < 0)) return false;
-        if (scrub == null) scrub = new Pass(findings, rights, _ -> {});
-        boolean complete = scrub.advance(previous, now + budgetNanos * (scrub.suspicious() ? SUSPICION_FACTOR : 1));
-        if (!scrub.broken().isEmpty()) broken = scrub.broken();
-        if (complete) {
-            scrub = null;
-            scrubDueNanos = System.nanoTime() + SCRUB_PAUSE.toNanos();
+    /** Returns the number of new records. */
+    private long follow(StoreView view, long takenNanos) {
+        if (tail == null) tail = new JournalReader(findings, view);
+        long fresh = view.lastPosition() - tail.position();
+        if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
+        if (interval != null && fresh > MAX_TALLIED_RECORDS) close();
+        tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.tallies());
+        if (broken.isEmpty()) broken = tail.broken();
+        boolean leads = site.leads(findings.shard());
+        if (interval != null) {
+            if (leads && takenNanos - interval.startNanos() < INTERVAL.toNanos()
+                    && interval.tallies().all().size() < MAX_TALLIED_ACCOUNTS) {
+                return fresh;
+            }
+            interval.check(view, rights, findings);
+            interval.close();
         }
+        interval = leads ? new Interval(view, takenNanos) : null;
+        auditedNanos = takenNanos;
+        return fresh;
+    }
+
+    /** Returns whether it completed a scrub. */
+    private boolean scrub(StoreView view, long budgetNanos) {
+        long now = System.nanoTime();
+        if (scrub == null) {
+            if (now - scrubDueNanos < 0) return false;
+            scrub = new Pass(findings, rights, _ -> {});
+            scrubDueNanos = now + SCRUB_PERIOD.toNanos();
+        }
+        boolean complete = scrub.advance(view, now + budgetNanos * (scrub.suspicious() ? SUSPICION_FACTOR : 1));
+        if (!scrub.broken().isEmpty()) broken = scrub.broken();
+        if (complete) scrub = null;
         return complete;
     }
 
@@ -114,21 +121,12 @@ final class Watch implements AutoCloseable {
         disagreements = fresh.all();
     }
 
-    /** Lets go of the last view. The watch can go on afterwards. */
+    /** Gives up the balances that it has yet to check, and leaves them to a scrub. The watch can go on afterwards. */
     @Override
     public void close() {
-        if (previous != null) previous.close();
-        previous = null;
-    }
-
-    private void compare(Tallies tallies, StoreView before, StoreView after) {
-        for (String account : tallies.accounts()) {
-            byte[] key = RowKeys.account(account);
-            AccountRow old = AccountRows.decode(AccountRows.ROW, account, before.get(Table.ACCOUNTS, key), findings);
-            AccountRow row = AccountRows.decode(AccountRows.ROW, account, after.get(Table.ACCOUNTS, key), findings);
-            tallies.settle(account, old, row, findings);
-            if (row != null)
-                rights.check(after, account, row, old == null ? BigInteger.ZERO : old.counters().received());
-        }
+        if (interval == null) return;
+        interval.close();
+        interval = null;
+        scrubDueNanos = System.nanoTime();
     }
 }

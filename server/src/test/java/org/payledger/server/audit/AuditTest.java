@@ -1,5 +1,7 @@
 package org.payledger.server.audit;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static java.math.BigInteger.ONE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,8 +51,11 @@ class AuditTest {
     private static final Metadata NONE = Metadata.NONE;
 
     private final Random random = new Random(1);
+    private final MeterRegistry registry = new SimpleMeterRegistry();
+    private final Meters meters = new Meters(registry);
     private Rig rig;
     private int keys;
+    private long nanos;
 
     @BeforeEach
     void start(@TempDir Path directory) {
@@ -138,32 +143,34 @@ class AuditTest {
     }
 
     private Watch watch(int node, int shard) {
-        Watch watch = new Watch(rig.nodes.get(node), rig.nodes.get(node).findings(shard));
+        Watch watch = new Watch(rig.nodes.get(node), rig.nodes.get(node).findings(shard), meters);
         round(watch, node);
         return watch;
     }
 
-    private long round(Watch watch, int node) {
-        return watch.round(rig.nodes.get(node).view(watch.findings().shard()).join(), System.nanoTime());
+    /** Each ends an interval, and takes the smallest step of a scrub. */
+    private void round(Watch watch, int node) {
+        nanos += Watch.INTERVAL.toNanos();
+        watch.round(rig.nodes.get(node).view(watch.findings().shard()).join(), nanos, 0);
+    }
+
+    private double count(String meter) {
+        return registry.get("payledger.audit." + meter).counter().count();
     }
 
     @Test
     void aCorrectLedgerHasNoFindingsEvenWhileItChanges() {
         List<Watch> watches = IntStream.range(0, Rig.SHARDS).mapToObj(shard -> watch(0, shard)).toList();
         CompletableFuture<Void> trading = CompletableFuture.runAsync(() -> trade(150));
-        long audited = 0;
         for (boolean last = false; !last;) {
             last = trading.isDone();
-            for (Watch watch : watches) {
-                audited += round(watch, 0);
-                watch.scrub(0);
-            }
+            watches.forEach(watch -> round(watch, 0));
             assertThat(verify()).isEmpty();
         }
         trading.join();
         watches.forEach(Watch::close);
         assertThat(watches).allSatisfy(watch -> assertThat(watch.allFindings()).isEmpty());
-        assertThat(audited).isGreaterThan(150 * 12);
+        assertThat(count("records")).isGreaterThan(150 * 12);
         assertThat(rig.verify().keys()).isEqualTo(keys);
     }
 
@@ -212,7 +219,7 @@ class AuditTest {
                 if (later.cause() instanceof Cause.Seal seal)
                     alterRecord(later, new Cause.Seal(new byte[32], seal.totals()));
             }
-            Watch watch = new Watch(node, node.findings(paid.shard()));
+            Watch watch = new Watch(node, node.findings(paid.shard()), meters);
             watch.compareWith(node.peers, view);
             assertThat(brief(watch.allFindings()))
                     .containsExactly("0 DISAGREEMENT transaction " + Rig.IDS.format(paid));
@@ -227,7 +234,7 @@ class AuditTest {
         alterRow(1, homeOf("c2"), "c2", sums -> sums.post(5), counters -> counters);
         try (Watch watch = watch(1, homeOf("c2"))) {
             int steps = 0;
-            for (; !watch.scrub(0); steps++) {
+            for (; count("scrubs") == 0; steps++) {
                 submit(payment("c2"));
                 round(watch, 1);
             }
@@ -237,9 +244,13 @@ class AuditTest {
     }
 
     @Test
-    void theNextRoundNamesABalanceThatDidNotFollowItsEntries() {
+    void theEndOfAnIntervalNamesABalanceThatDidNotFollowItsEntries() {
         try (Watch watch = watch(0, homeOf("c3"))) {
+            while (count("scrubs") == 0) {
+                round(watch, 0);
+            }
             submit(payment("c3"));
+            watch.round(rig.nodes.getFirst().view(homeOf("c3")).join(), nanos, 0);
             alterRow(0, homeOf("c3"), "c3", sums -> sums.post(-1), counters -> counters);
             round(watch, 0);
             assertThat(brief(watch.allFindings())).containsExactly("0 BALANCE account c3");

@@ -1,0 +1,37 @@
+package org.payledger.server.audit;
+
+import java.math.BigInteger;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+import org.payledger.storage.StoreView;
+
+/**
+ * A view, and the tallies of the records that have followed it. Each account that they touch must have changed by
+ * exactly its tally. That takes two reads for each such account, however many others there are.
+ */
+record Interval(StoreView start, long startNanos, Tallies tallies) implements AutoCloseable {
+    Interval(StoreView start, long startNanos) {
+        this(start, startNanos, new Tallies());
+    }
+
+    /** The tallies must cover the records up to the end of the later view. */
+    void check(StoreReader end, Rights rights, Findings findings) {
+        for (Tallies.Tally tally : tallies.all()) {
+            String account = tally.account;
+            byte[] key = RowKeys.account(account);
+            AccountRow before = AccountRows.decode(AccountRows.ROW, account, start.get(Table.ACCOUNTS, key), findings);
+            AccountRow after = AccountRows.decode(AccountRows.ROW, account, end.get(Table.ACCOUNTS, key), findings);
+            Tallies.check(account, tally, before, after, findings);
+            if (after != null) {
+                rights.check(end, account, after, before == null ? BigInteger.ZERO : before.counters().received());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        start.close();
+    }
+}
