@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import tools.jackson.core.io.SerializedString;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,23 @@ import tools.jackson.core.JsonGenerator;
 
 /** Writes journal records as the API's documents. */
 final class Documents {
+    // The names in a payment, encoded once.
+    private static final SerializedString ID = new SerializedString("id");
+    private static final SerializedString STATUS = new SerializedString("status");
+    private static final SerializedString CUSTOMER = new SerializedString("customer");
+    private static final SerializedString MERCHANT = new SerializedString("merchant");
+    private static final SerializedString AMOUNT = new SerializedString("amount");
+    private static final SerializedString FEE = new SerializedString("fee");
+    private static final SerializedString CURRENCY = new SerializedString("currency");
+    private static final SerializedString METADATA = new SerializedString("metadata");
+    private static final SerializedString CREATED = new SerializedString("created");
+    private static final SerializedString AMOUNT_REFUNDED = new SerializedString("amount_refunded");
+    private static final SerializedString AMOUNT_DISPUTED = new SerializedString("amount_disputed");
+    private static final SerializedString REFUNDS = new SerializedString("refunds");
+    private static final SerializedString DISPUTES = new SerializedString("disputes");
+    private static final SerializedString ENTRIES = new SerializedString("entries");
+    private static final SerializedString ACCOUNT = new SerializedString("account");
+
     private Documents() {}
 
     /** The API's word for an enum constant. */
@@ -59,36 +77,36 @@ final class Documents {
     static void payment(JsonGenerator json, Ids ids, Recorded recorded, Facts facts) {
         PaymentTerms terms = PaymentTerms.of(recorded);
         json.writeStartObject();
-        json.writeStringProperty("id", ids.format(recorded));
-        json.writeStringProperty("status", switch (facts.status()) {
+        json.writeName(ID).writeString(ids.format(recorded));
+        json.writeName(STATUS).writeString(switch (facts.status()) {
             case PENDING -> "pending";
             case FAILED -> "failed";
             case SUCCEEDED -> "succeeded";
         });
-        json.writeStringProperty("customer", terms.customer());
-        json.writeStringProperty("merchant", terms.merchant());
-        json.writeNumberProperty("amount", terms.amount());
-        json.writeNumberProperty("fee", terms.fee());
-        json.writeStringProperty("currency", terms.currency());
+        json.writeName(CUSTOMER).writeString(terms.customer());
+        json.writeName(MERCHANT).writeString(terms.merchant());
+        json.writeName(AMOUNT).writeNumber(terms.amount());
+        json.writeName(FEE).writeNumber(terms.fee());
+        json.writeName(CURRENCY).writeString(terms.currency());
         metadata(json, metadataOf(recorded.cause()));
-        json.writeStringProperty("created", Times.format(recorded.time()));
-        json.writeNumberProperty("amount_refunded", terms.amountRefunded(facts));
-        json.writeNumberProperty("amount_disputed", terms.amountDisputed(facts));
-        parts(json, "refunds", facts, true);
-        parts(json, "disputes", facts, false);
-        json.writeArrayPropertyStart("entries");
+        json.writeName(CREATED).writeString(Times.format(recorded.time()));
+        json.writeName(AMOUNT_REFUNDED).writeNumber(terms.amountRefunded(facts));
+        json.writeName(AMOUNT_DISPUTED).writeNumber(terms.amountDisputed(facts));
+        parts(json, REFUNDS, facts, true);
+        parts(json, DISPUTES, facts, false);
+        json.writeName(ENTRIES).writeStartArray();
         for (Leg leg : terms.legs(terms.shares(facts))) {
             entry(json, leg.account(), leg.amount()).writeEndObject();
         }
         json.writeEndArray().writeEndObject();
     }
 
-    private static void parts(JsonGenerator json, String name, Facts facts, boolean refunds) {
-        json.writeArrayPropertyStart(name);
+    private static void parts(JsonGenerator json, SerializedString name, Facts facts, boolean refunds) {
+        json.writeName(name).writeStartArray();
         for (Fact part : facts.parts()) {
             if (part.type().isRefund() != refunds) continue;
-            json.writeStartObject().writeStringProperty("id", part.id()).writeNumberProperty("amount", part.amount());
-            json.writeStringProperty("status", switch (part.type()) {
+            json.writeStartObject().writeName(ID).writeString(part.id()).writeName(AMOUNT).writeNumber(part.amount());
+            json.writeName(STATUS).writeString(switch (part.type()) {
                 case PAYMENT_SUCCEEDED, REFUND_SUCCEEDED -> "succeeded";
                 case PAYMENT_FAILED, REFUND_FAILED -> "failed";
                 case DISPUTE_OPENED -> "open";
@@ -102,45 +120,45 @@ final class Documents {
     static void transfer(JsonGenerator json, Ids ids, Recorded recorded) {
         Entry to = recorded.entries().get(1);
         json.writeStartObject();
-        json.writeStringProperty("id", ids.format(recorded));
+        json.writeName(ID).writeString(ids.format(recorded));
         json.writeStringProperty("from", recorded.entries().getFirst().account());
         json.writeStringProperty("to", to.account());
-        json.writeNumberProperty("amount", to.amount());
-        json.writeStringProperty("currency", to.currency());
+        json.writeName(AMOUNT).writeNumber(to.amount());
+        json.writeName(CURRENCY).writeString(to.currency());
         metadata(json, metadataOf(recorded.cause()));
-        json.writeStringProperty("created", Times.format(recorded.time()));
-        json.writeArrayPropertyStart("entries");
+        json.writeName(CREATED).writeString(Times.format(recorded.time()));
+        json.writeName(ENTRIES).writeStartArray();
         recorded.entries().forEach(entry -> entry(json, entry.account(), entry.amount()).writeEndObject());
         json.writeEndArray().writeEndObject();
     }
 
     private static void refund(JsonGenerator json, Ids ids, Recorded recorded, Cause.Refund refund) {
         json.writeStartObject();
-        json.writeStringProperty("id", refund.refund());
+        json.writeName(ID).writeString(refund.refund());
         json.writeStringProperty("payment", paymentOf(ids, recorded));
-        json.writeNumberProperty("amount", refund.amount());
+        json.writeName(AMOUNT).writeNumber(refund.amount());
         metadata(json, refund.metadata());
         json.writeStringProperty("transaction", ids.format(recorded));
-        json.writeStringProperty("created", Times.format(recorded.time()));
+        json.writeName(CREATED).writeString(Times.format(recorded.time()));
         json.writeEndObject();
     }
 
     static void hold(JsonGenerator json, Ids ids, TransactionId id, long created, Cause.Hold terms,
             @Nullable Sequel sequel) {
         json.writeStartObject();
-        json.writeStringProperty("id", ids.format(Ids.HOLD, id));
-        json.writeStringProperty("status", switch (sequel) {
+        json.writeName(ID).writeString(ids.format(Ids.HOLD, id));
+        json.writeName(STATUS).writeString(switch (sequel) {
             case Sequel.Captured _ -> "captured";
             case Sequel.Released released -> released.expired() ? "expired" : "voided";
             case null, default -> "open";
         });
-        json.writeStringProperty("customer", terms.customer());
-        json.writeStringProperty("merchant", terms.merchant());
-        json.writeNumberProperty("amount", terms.amount());
-        json.writeStringProperty("currency", terms.currency());
+        json.writeName(CUSTOMER).writeString(terms.customer());
+        json.writeName(MERCHANT).writeString(terms.merchant());
+        json.writeName(AMOUNT).writeNumber(terms.amount());
+        json.writeName(CURRENCY).writeString(terms.currency());
         metadata(json, terms.metadata());
         json.writeStringProperty("expires", Times.format(terms.expires()));
-        json.writeStringProperty("created", Times.format(created));
+        json.writeName(CREATED).writeString(Times.format(created));
         if (sequel instanceof Sequel.Captured captured) {
             json.writeStringProperty("payment", ids.format(Ids.PAYMENT, captured.payment()));
         }
@@ -149,11 +167,11 @@ final class Documents {
 
     static void transaction(JsonGenerator json, Ids ids, Recorded recorded) {
         json.writeStartObject();
-        json.writeStringProperty("id", ids.format(recorded));
+        json.writeName(ID).writeString(ids.format(recorded));
         summary(json, ids, recorded);
-        json.writeArrayPropertyStart("entries");
+        json.writeName(ENTRIES).writeStartArray();
         for (Entry entry : recorded.entries()) {
-            entry(json, entry.account(), entry.amount()).writeStringProperty("currency", entry.currency())
+            entry(json, entry.account(), entry.amount()).writeName(CURRENCY).writeString(entry.currency())
                     .writeEndObject();
         }
         json.writeEndArray();
@@ -182,7 +200,7 @@ final class Documents {
     static void statementRow(JsonGenerator json, Ids ids, Recorded recorded, String account) {
         json.writeStartObject();
         json.writeStringProperty("transaction", ids.format(recorded));
-        json.writeNumberProperty("amount", recorded.transaction().entryOf(account).amount());
+        json.writeName(AMOUNT).writeNumber(recorded.transaction().entryOf(account).amount());
         summary(json, ids, recorded);
         json.writeEndObject();
     }
@@ -229,14 +247,14 @@ final class Documents {
         json.writeObjectPropertyStart("fact").writeStringProperty("type", fact.type().apiName());
         if (!fact.type().isPayment()) {
             json.writeStringProperty(fact.type().isRefund() ? "refund" : "dispute", fact.id());
-            json.writeNumberProperty("amount", fact.amount());
+            json.writeName(AMOUNT).writeNumber(fact.amount());
         }
         json.writeEndObject();
     }
 
     /** Leaves the object open. */
     private static JsonGenerator entry(JsonGenerator json, String account, long amount) {
-        return json.writeStartObject().writeStringProperty("account", account).writeNumberProperty("amount", amount);
+        return json.writeStartObject().writeName(ACCOUNT).writeString(account).writeName(AMOUNT).writeNumber(amount);
     }
 
     private static Metadata metadataOf(Cause cause) {
@@ -252,7 +270,7 @@ final class Documents {
     }
 
     private static void metadata(JsonGenerator json, Metadata metadata) {
-        json.writeObjectPropertyStart("metadata");
+        json.writeName(METADATA).writeStartObject();
         for (Metadata.Label label : metadata.labels()) {
             json.writeStringProperty(label.name(), label.value());
         }

@@ -1,5 +1,10 @@
 package org.payledger.server.http;
 
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -7,7 +12,6 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,6 +36,28 @@ public final class Json {
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
     }
 
+    /** The generator has its own buffer, so most documents arrive in one write and are copied just once. */
+    private static final class Output extends OutputStream {
+        private final List<byte[]> parts = new ArrayList<>(1);
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            parts.add(Arrays.copyOfRange(bytes, offset, offset + length));
+        }
+
+        @Override
+        public void write(int oneByte) {
+            parts.add(new byte[]{(byte) oneByte});
+        }
+
+        byte[] bytes() {
+            if (parts.size() == 1) return parts.getFirst();
+            ByteBuffer whole = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+            parts.forEach(whole::put);
+            return whole.array();
+        }
+    }
+
     private Json() {}
 
     /** A mapper with snake_case names, for endpoints off the payment path. */
@@ -40,11 +66,11 @@ public final class Json {
     }
 
     public static byte[] bytes(Body body) {
-        ByteArrayBuilder bytes = new ByteArrayBuilder(0);
-        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
+        Output output = new Output();
+        try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
             body.write(json);
         }
-        return bytes.toByteArray();
+        return output.bytes();
     }
 
     static JsonParser parser(byte[] bytes) {
