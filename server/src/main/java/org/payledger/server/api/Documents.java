@@ -1,6 +1,5 @@
 package org.payledger.server.api;
 
-import tools.jackson.core.io.SerializedString;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +18,7 @@ import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Response;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 
 /** Writes journal records as the API's documents. */
 final class Documents {

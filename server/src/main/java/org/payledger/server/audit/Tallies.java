@@ -1,8 +1,8 @@
 package org.payledger.server.audit;
 
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.math.BigInteger;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.AccountRow;
@@ -45,7 +45,8 @@ final class Tallies implements Figure.Sink {
         return byAccount.values();
     }
 
-    @Nullable Tally remove(String account) {
+    @Nullable
+    Tally remove(String account) {
         last = null;
         return byAccount.remove(account);
     }

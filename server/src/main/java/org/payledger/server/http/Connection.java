@@ -37,6 +37,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Problem turnedAway;
     private boolean lastRequestSeen;
     private boolean sendScheduled;
+    private long unreadBytes;
     private long activeNanos = System.nanoTime();
 
     Connection(SocketChannel channel, Loop loop, Router router, Guard guard, Limits limits) {
@@ -174,7 +175,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         long now = System.nanoTime();
         if (exchange.admittedBytes > 0) loop.admission().finished(exchange.admittedBytes, now);
         exchange.endpoint.record(response.status(), now - exchange.startNanos);
+        if (!channel.isActive()) return;
+        if (addUnread(exchange.responseBytes()) && unreadBytes > WRITE_BYTES && !channel.isWritable()) channel.close();
         sendSoon();
+    }
+
+    private boolean addUnread(long bytes) {
+        unreadBytes += bytes;
+        return loop.addUnread(bytes);
     }
 
     private void release(Exchange exchange) {
@@ -191,12 +199,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Writes the answers at the front of the queue, as few buffers and one flush. */
     void send() {
         sendScheduled = false;
+        if (!channel.isActive()) return;
         for (int bytes = readyBytes(); bytes > 0 && channel.isWritable(); bytes = readyBytes()) {
             ByteBuf out = channel.alloc().ioBuffer(bytes);
             boolean keepAlive = true;
             for (int left = bytes; left > 0 && keepAlive;) {
                 Exchange exchange = unanswered.remove();
                 left -= exchange.responseBytes();
+                addUnread(-exchange.responseBytes());
                 exchange.writeResponse(out);
                 keepAlive = exchange.keepAlive;
             }
@@ -250,6 +260,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (receiving != null) release(receiving);
         receiving = null;
         unanswered.clear();
+        addUnread(-unreadBytes);
     }
 
     @Override

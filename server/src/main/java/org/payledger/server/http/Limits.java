@@ -22,5 +22,7 @@ public record Limits(int connections, int inFlightBytes, int pipelineDepth, Dura
     public static final int BODY_BYTES = 64 << 10;
     public static final int LARGE_BODY_BYTES = 4 << 20;
     public static final int JSON_DEPTH = 32;
+    /** For each event loop, the answers that wait for their callers to read; beyond it, slow readers are cut off. */
+    public static final int UNREAD_BYTES = 32 << 20;
     public static final int REQUEST_OVERHEAD_BYTES = 384;
 }

@@ -15,6 +15,7 @@ final class Loop {
     private final Admission admission = new Admission();
     private boolean sendScheduled;
     private int inFlightBytes;
+    private long unreadBytes;
 
     Loop(EventLoop eventLoop, Gateway gateway, int budgetBytes) {
         this.gateway = gateway;
@@ -47,6 +48,12 @@ final class Loop {
 
     void release(int bytes) {
         inFlightBytes -= bytes;
+    }
+
+    /** Counts answers that have yet to be written, and returns whether there are too many. */
+    boolean addUnread(long bytes) {
+        unreadBytes += bytes;
+        return unreadBytes > Limits.UNREAD_BYTES;
     }
 
     /** Has the connection send after the work that is ready now, so that its answers share one system call. */

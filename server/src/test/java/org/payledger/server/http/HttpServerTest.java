@@ -197,6 +197,19 @@ class HttpServerTest {
     }
 
     @Test
+    void cutsOffACallerThatLeavesTooManyAnswersUnread() throws InterruptedException {
+        HttpServer server = start(Limits.DEFAULT);
+        connect(server).send(WAIT.repeat(200));
+        Wire other = connect(server);
+        Response large = new Response(200, "text/plain", new byte[1 << 20]);
+        for (int i = 0; i < 200; i++) {
+            waiting.take().complete(large);
+            assertThat(other.call("POST", "/echo", "x").status()).isEqualTo(200);
+        }
+        assertThat(registry.get("payledger.http.connections").gauge().value()).isEqualTo(1);
+    }
+
+    @Test
     void finishesRequestsInFlightWhenItCloses() throws InterruptedException, IOException {
         HttpServer server = start(Limits.DEFAULT);
         Wire idle = connect(server);
