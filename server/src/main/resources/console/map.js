@@ -7,9 +7,9 @@ import { badge, card, count, el, tone, words } from './ui.js';
 const MOST_CARDS = 12;
 const MOST_NAMED = 12;
 
-function healthOf(shard, nodes) {
+function healthOf(shard) {
   if (shard.leader == null) return 'no_leader';
-  return shard.replicas.every(id => nodes.get(id)?.state === 'up') ? 'healthy' : 'degraded';
+  return shard.replicas.every(id => shard.caught_up.includes(id)) ? 'healthy' : 'degraded';
 }
 
 function trouble(noun, items, states) {
@@ -30,7 +30,7 @@ const describeShard = shard => `Shard ${shard.id} · ${words(shard.state)} · no
 
 export function clusterMap(status) {
   const nodes = new Map(status.nodes.map(node => [node.id, { ...node, shards: [] }]));
-  const shards = status.shards.map(shard => ({ ...shard, state: healthOf(shard, nodes) }));
+  const shards = status.shards.map(shard => ({ ...shard, state: healthOf(shard) }));
   shards.forEach(shard => shard.replicas.forEach(id => nodes.get(id)?.shards.push(shard)));
   const dense = nodes.size > MOST_CARDS || shards.length > 4 * MOST_CARDS;
 

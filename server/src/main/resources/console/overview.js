@@ -6,6 +6,7 @@ import { clusterMap } from './map.js';
 import { accountLink, alertBox, card, count, el, idLink, money, muted, number, table, tile, time, words } from './ui.js';
 
 const RECENT_ROWS = 6;
+const MOST_PROBLEMS = 4;
 const AUDIT_LAG_GOAL_SECONDS = 10;
 let samples = [];
 
@@ -15,16 +16,23 @@ function tiles({ nodes, shards, traffic, audit, open_exceptions: exceptions }) {
   const findings = audit?.findings.length ?? 0;
   return [
     tile('Payments per second', number(traffic.payments_per_second), 'whole cluster'),
-    tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms`),
+    tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms, on the slowest node`),
     tile('Nodes up', `${number(up)} of ${number(nodes.length)}`, `${number(led)} of ${count(shards.length, 'shard')} led`,
       led < shards.length ? 'bad' : up < nodes.length ? 'warn' : 'good'),
     audit
       ? tile('Audit lag', `${number(audit.lag_seconds, 1)} s`, count(findings, 'finding'),
         findings ? 'bad' : audit.lag_seconds > AUDIT_LAG_GOAL_SECONDS ? 'warn' : 'good')
       : tile('Audit lag', '–', 'no report yet', 'warn'),
-    tile('Open exceptions', number(exceptions), el('a', { href: '#/exceptions' }, 'Review'),
-      exceptions ? 'warn' : 'good'),
+    tile('Open exceptions', exceptions == null ? '–' : number(exceptions),
+      el('a', { href: '#/exceptions' }, 'Review'), exceptions === 0 ? 'good' : 'warn'),
   ];
+}
+
+function problems(status) {
+  const all = [...(status.audit?.findings ?? []).map(finding => `Audit finding: ${finding}`), ...status.problems];
+  const rest = all.length - MOST_PROBLEMS;
+  const text = [...all.slice(0, MOST_PROBLEMS), ...rest > 0 ? [`And ${rest} more, which payledger status lists.`] : []];
+  return all.length ? [alertBox(text.join('\n'))] : [];
 }
 
 function charts() {
@@ -68,11 +76,11 @@ export async function overviewPage(signal) {
   const show = status => {
     const at = Date.now();
     samples = [...samples.filter(sample => sample.at >= at - WINDOW_MS), { at, ...status.traffic }];
-    alerts.replaceChildren(...(status.audit?.findings ?? []).map(finding => alertBox(`Audit finding: ${finding}`)));
+    alerts.replaceChildren(...problems(status));
     tileRow.replaceChildren(...tiles(status));
     chartRow.replaceChildren(...charts());
     const layout = JSON.stringify([status.nodes.map(node => [node.id, node.state, node.zone, node.url]),
-      status.shards.map(shard => [shard.id, shard.leader, shard.replicas])]);
+      status.shards.map(shard => [shard.id, shard.leader, shard.replicas, shard.caught_up])]);
     if (layout !== drawn) map.replaceChildren(clusterMap(status));
     drawn = layout;
     // A shard without a leader has no feed, and the map already says so.

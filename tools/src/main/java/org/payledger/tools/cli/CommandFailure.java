@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.payledger.client.LedgerException;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
@@ -46,7 +47,8 @@ public final class CommandFailure extends RuntimeException {
             case IOException e -> new CommandFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
             default -> throw failure;
         };
-        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + known.getMessage());
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": "
+                + String.valueOf(known.getMessage()).lines().map(Output::text).collect(Collectors.joining("\n")));
         command.getErr().flush();
         return known.exitCode;
     }

@@ -88,7 +88,7 @@ public final class Output {
     }
 
     /** Users' text must not move the cursor or break the line, so control characters are spelled out. */
-    private static String text(@Nullable Object value) {
+    static String text(@Nullable Object value) {
         String text = switch (value) {
             case null -> "";
             case Instant time -> Json.time(time);

@@ -1,0 +1,71 @@
+# Prometheus alert rules for one cluster, scraped as the job "payledger". docs/runbook.md says what to do about each.
+groups:
+  - name: payledger
+    rules:
+      - alert: PayledgerNodeDown
+        expr: up{job="payledger"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: PayledgerClusterDown
+        expr: absent(up{job="payledger"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers
+          runbook: docs/runbook.md#lost-quorum
+
+      - alert: PayledgerShardWithoutLeader
+        expr: max by (shard) (max_over_time(payledger_replica_leading[30s])) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so its payments wait"
+          runbook: docs/runbook.md#lost-quorum
+
+      - alert: PayledgerReplicaBehind
+        expr: payledger_replica_caught_up == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} neither leads nor follows"
+          runbook: docs/runbook.md#lost-disk
+
+      - alert: PayledgerRequestsUnanswered
+        expr: >
+          sum(rate(payledger_payments_total{outcome="unknown"}[2m])) > 0.01 * sum(rate(payledger_payments_total[2m]))
+          or sum(rate(payledger_http_requests_total{status=~"429|5..", route!="GET /health"}[2m]))
+          > 0.01 * sum(rate(payledger_http_requests_total[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of requests are told to retry
+          runbook: docs/runbook.md#slow-or-overloaded
+
+      - alert: PayledgerSlowPayments
+        expr: payledger_payments_latency_seconds{quantile="0.99"} > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Payments on {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
+          runbook: docs/runbook.md#slow-or-overloaded
+
+      - alert: PayledgerDiskFilling
+        expr: >
+          disk_free_bytes{job="payledger"} < 0.2 * disk_total_bytes{job="payledger"}
+          or predict_linear(disk_free_bytes{job="payledger"}[1d], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 80% full, or will be full within a week"
+          runbook: docs/runbook.md#full-disk
+
+      - alert: PayledgerDiskFull
+        expr: disk_free_bytes{job="payledger"} < 0.05 * disk_total_bytes{job="payledger"}
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 95% full"
+          runbook: docs/runbook.md#full-disk

@@ -1,0 +1,134 @@
+package org.payledger.tools.everyday;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.TestCluster;
+import org.payledger.tools.cluster.TestCluster.Run;
+import tools.jackson.databind.JsonNode;
+
+@ExtendWith(SharedCluster.class)
+record CommandsTest(TestCluster cluster) {
+    private Run attempt(String line) {
+        return TestCluster.command(Stream.concat(Stream.of(line.split(" ")),
+                Stream.of("--dir", cluster.nodes().root().toString())).toArray(String[]::new));
+    }
+
+    private String run(String line) {
+        return cluster.run(line.split(" "));
+    }
+
+    private JsonNode json(String line) {
+        return Json.MAPPER.readTree(run(line + " --json"));
+    }
+
+    @Test
+    void paysOnceRefundsAndShowsTheResult() {
+        run("account create ann customer usd --opening-balance 500000");
+        run("account create cafe merchant USD");
+        String pay = "pay ann cafe 125000 USD --fee 1000 --key coffee --metadata note=\033[2J";
+        String id = json(pay).get("id").asString();
+        assertThat(attempt(pay).err()).contains("replayed");
+        run("refund " + id + " 25000");
+        run("transfer cafe funding:USD 200 USD");
+
+        assertThat(run("show --key coffee")).contains(id, "1,250.00 USD", "\\u001b[2J").doesNotContain("\033");
+        assertThat(run("show " + id + " --timeline")).contains("refund.succeeded", "-248.00 USD");
+        assertThat(run("show cafe")).containsPattern("balance +990.00 USD");
+        assertThat(run("statement ann").lines()).hasSize(6).last().asString().endsWith("4,000.00 USD");
+        assertThat(json("statement ann --limit 2").get("entries")).hasSize(2);
+        assertThat(json("payments --merchant cafe").at("/0/amount_refunded").asLong()).isEqualTo(25_000);
+        assertThat(run("snapshot")).containsPattern("total USD +0.00 USD");
+    }
+
+    @Test
+    void exitCodesTellRefusedFromMistypedFromUnknown() throws IOException {
+        assertThat(attempt("pay nobody nowhere 1 USD")).returns(1, Run::status).extracting(Run::err).asString()
+                .contains("refused: account_not_found");
+        assertThat(attempt("pay a b 12.50 USD")).returns(2, Run::status).extracting(Run::err).asString()
+                .contains("minor units");
+        assertThat(attempt("pay a b 1 USD --key k1 --timeout 1 --url http://127.0.0.1:" + LocalCluster.freePorts(1)))
+                .returns(3, Run::status).extracting(Run::err).asString().contains("again with --key 'k1'");
+    }
+
+    @Test
+    void importsWhatASpreadsheetSavedAndCanBeRepeated(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("accounts.csv"), """
+                \uFEFFOur accounts;;;
+
+                Account ID;Kind;Currency;Opening Balance
+                i1;Customer;chf;1.234,50
+                i2;customer;JPY;700
+                ;;;
+                i3;merchant;CHF;
+                """);
+        assertThat(json("account import --major-units " + file).get("created").asInt()).isEqualTo(3);
+        assertThat(json("account import --major-units " + file).get("existing").asInt()).isEqualTo(3);
+        assertThat(json("show i1").get("balance").asLong()).isEqualTo(123_450);
+        assertThat(json("show i2").get("balance").asLong()).isEqualTo(700);
+
+        Files.writeString(file, "id,kind,currency\ni4,merchant,CHF\ni3,customer,CHF\n");
+        assertThat(attempt("account import " + file)).returns(1, Run::status).extracting(Run::err).asString()
+                .contains("line 3: account_exists");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            opening_balance | b,customer,USD,100.00 | line 3: "100.00" looks like major units
+            opening_balance | b,customer,USD,-1     | line 3: "-1" is not between 0 and
+            opening_balance | b,buyer,USD,1         | line 3: the kind "buyer"
+            opening_balance | b,customer,US,1       | line 3: "US" is not an ISO 4217
+            opening_balance | b c,customer,USD,1    | line 3: the id "b c"
+            opening_balanse | b,customer,USD,1      | rename the column "opening_balanse"
+            """)
+    void aBadFileCreatesNothing(String column, String row, String error, @TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("bad.csv"),
+                "id,kind,currency," + column + "\nnever-made,customer,USD,1\n" + row);
+        assertThat(attempt("account import " + file).err()).contains(error);
+        assertThat(attempt("show never-made").err()).contains("found no account");
+    }
+
+    @Test
+    void exportsAgreeWithEachOtherAndStopAtTheirTime(@TempDir Path dir) throws IOException {
+        LedgerClient client = cluster.client().build();
+        IntStream.range(0, 3_500).mapToObj(i -> client.createAccount(NewAccount.customer("-x" + i, "SEK", i + 1)))
+                .toList().forEach(outcome -> outcome.join().orThrow());
+        client.transfer("noted", new NewTransfer("-x9", "-x1", 3, "SEK", Map.of("a", "=1,\"2\"\n"))).join().orThrow();
+        String asOf = " --as-of " + json("snapshot").get("as_of").asString();
+        client.transfer("later", new NewTransfer("-x9", "-x1", 1, "SEK")).join().orThrow();
+
+        Path entries = dir.resolve("entries.jsonl");
+        run("export entries -o " + entries + asOf);
+        Map<String, Long> sums = Files.readAllLines(entries).stream().map(Json.MAPPER::readTree)
+                .filter(row -> row.get("currency").asString().equals("SEK")).collect(Collectors
+                        .toMap(row -> row.get("account").asString(), row -> row.get("amount").asLong(), Long::sum));
+        assertThat(sums).hasSize(3_501).containsEntry("-x1", 5L);
+        assertThat(run("export balances" + asOf).lines().filter(line -> line.contains(",SEK,") && !line.endsWith(",0"))
+                .collect(Collectors.toSet())).isEqualTo(sums.entrySet().stream()
+                        .map(sum -> sum.getKey().replace("-x", "'-x") + ",SEK," + sum.getValue())
+                        .collect(Collectors.toSet()));
+        assertThat(run("export entries" + asOf))
+                .contains(",'-x1,SEK,3,,\"{\"\"a\"\":\"\"=1,\\\"\"2\\\"\"\\n\"\"}\"\r\n");
+
+        byte[] before = Files.readAllBytes(entries);
+        assertThat(attempt("export entries --as-of 2999-01-01 -o " + entries).err()).contains("in the future");
+        assertThat(dir.toFile().list()).containsExactly("entries.jsonl");
+        assertThat(entries).hasBinaryContent(before);
+    }
+}
