@@ -47,6 +47,7 @@ export async function accountPage(id) {
     el('div', { class: 'columns wide' }, statementCard(account, entries),
       card('Sub-accounts', null, muted('Rights are what a shard may debit without asking another.'),
         table(['Shard', '>Balance', '>Rights'],
-          parts.data.map(part => [part.shard, amount(part.balance), amount(part.rights)])))),
+          parts.data.toSorted((a, b) => a.shard - b.shard)
+            .map(part => [part.shard, amount(part.balance), amount(part.rights)])))),
   ];
 }

@@ -72,6 +72,8 @@ public final class ExportCommand implements Callable<Integer> {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new CommandFailure(file + " is not a regular file; leave out --output to write to a pipe");
         }
+        Path directory = file.toAbsolutePath().resolveSibling("");
+        if (!Files.isDirectory(directory)) throw new CommandFailure("no such directory: " + directory);
         Path partial = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
         partial.toFile().deleteOnExit();
         try {

@@ -1,6 +1,7 @@
 package org.payledger.tools.lookup;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -85,7 +86,8 @@ public final class ShowCommand implements Runnable {
             views.account(account);
             return;
         }
-        List<SubAccount> parts = client.subAccounts(account.id());
+        List<SubAccount> parts = client.subAccounts(account.id()).stream()
+.sorted(Comparator.comparingInt(SubAccount::shard)).toList();
         output.table(List.of("shard", "balance", "rights"), parts.stream().map(part -> List.of(part.shard(),
                 Money.format(part.balance(), account.currency()), Money.format(part.rights(), account.currency())))
                 .toList(), parts);

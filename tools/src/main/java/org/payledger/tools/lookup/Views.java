@@ -10,6 +10,7 @@ import org.payledger.client.model.Account;
 import org.payledger.client.model.Entry;
 import org.payledger.client.model.Hold;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.Refund;
 import org.payledger.client.model.Transaction;
 import org.payledger.client.model.Transfer;
 import org.payledger.tools.cli.Money;
@@ -50,6 +51,13 @@ public final class Views {
         output.print(transfer, () -> output.fields(new Fields(transfer.currency()).text("id", transfer.id())
                 .text("from", transfer.from()).text("to", transfer.to()).money("amount", transfer.amount())
                 .text("created", transfer.created()).metadata(transfer.metadata()).all));
+    }
+
+    /** A refund does not say its currency. */
+    public void refund(Refund refund) {
+        output.print(refund, () -> output.fields(new Fields("").text("id", refund.id())
+                .text("payment", refund.payment()).text("amount", refund.amount() + " minor units")
+                .text("transaction", refund.transaction()).text("created", refund.created()).all));
     }
 
     public void hold(Hold hold) {

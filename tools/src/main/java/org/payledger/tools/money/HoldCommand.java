@@ -44,7 +44,7 @@ public final class HoldCommand {
         @Override
         public void run() {
             var hold = new NewHold(customer, merchant, amount, currency, expiresIn, metadata.fields());
-            new Views(output).hold(keyed.send(output, customer, (client, key) -> client.placeHold(key, hold)));
+            new Views(output).hold(keyed.send(output, (client, key) -> client.placeHold(key, hold)));
         }
     }
 
@@ -72,7 +72,7 @@ public final class HoldCommand {
         public void run() {
             var capture = new Capture(amount, fee, metadata.fields());
             new Views(output)
-                    .payment(keyed.send(output, null, (client, key) -> client.captureHold(key, hold, capture)));
+                    .payment(keyed.send(output, (client, key) -> client.captureHold(key, hold, capture)));
         }
     }
 
@@ -89,7 +89,7 @@ public final class HoldCommand {
 
         @Override
         public void run() {
-            new Views(output).hold(keyed.send(output, null, (client, key) -> client.voidHold(key, hold)));
+            new Views(output).hold(keyed.send(output, (client, key) -> client.voidHold(key, hold)));
         }
     }
 }

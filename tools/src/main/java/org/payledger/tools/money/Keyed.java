@@ -4,7 +4,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.Keys;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
 import org.payledger.client.model.Problem;
@@ -22,15 +21,10 @@ final class Keyed {
     @Option(names = "--key", paramLabel = "KEY", description = "The idempotency key. The same command with the same key moves nothing again. Default: new")
     private @Nullable String key;
 
-    /**
-     * Sends a write and returns what it made.
-     *
-     * @param payer the account with which to tag a new key, if it is known
-     */
-    <T> T send(Output output, @Nullable String payer,
-            BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
+    /** Sends a write and returns what it made. */
+    <T> T send(Output output, BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
         LedgerClient client = cluster.client();
-        String used = key != null ? key : payer != null ? Keys.random(payer) : UUID.randomUUID().toString();
+        String used = key != null ? key : UUID.randomUUID().toString();
         if (key == null) {
             // Before sending: whoever interrupts the command needs the key to finish it safely.
             output.err().println("key: " + used);

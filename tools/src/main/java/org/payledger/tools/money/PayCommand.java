@@ -39,6 +39,6 @@ public final class PayCommand implements Runnable {
     @Override
     public void run() {
         var payment = new NewPayment(customer, merchant, amount, fee, currency, metadata.fields());
-        new Views(output).payment(keyed.send(output, customer, (client, key) -> client.pay(key, payment)));
+        new Views(output).payment(keyed.send(output, (client, key) -> client.pay(key, payment)));
     }
 }

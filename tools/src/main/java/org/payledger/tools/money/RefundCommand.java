@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.NewRefund;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Output;
+import org.payledger.tools.lookup.Views;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +34,6 @@ public final class RefundCommand implements Runnable {
     @Override
     public void run() {
         var request = new NewRefund(payment, amount, refund, metadata.fields());
-        output.fields(keyed.send(output, null, (client, key) -> client.refund(key, request)));
+        new Views(output).refund(keyed.send(output, (client, key) -> client.refund(key, request)));
     }
 }

@@ -25,6 +25,6 @@ public final class ReverseCommand implements Runnable {
     @Override
     public void run() {
         var reversal = new NewReversal(transaction, metadata.fields());
-        new Views(output).transaction(keyed.send(output, null, (client, key) -> client.reverse(key, reversal)));
+        new Views(output).transaction(keyed.send(output, (client, key) -> client.reverse(key, reversal)));
     }
 }

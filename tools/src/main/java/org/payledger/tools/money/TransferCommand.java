@@ -35,6 +35,6 @@ public final class TransferCommand implements Runnable {
     @Override
     public void run() {
         var transfer = new NewTransfer(from, to, amount, currency, metadata.fields());
-        new Views(output).transfer(keyed.send(output, null, (client, key) -> client.transfer(key, transfer)));
+        new Views(output).transfer(keyed.send(output, (client, key) -> client.transfer(key, transfer)));
     }
 }
