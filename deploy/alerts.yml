@@ -69,3 +69,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 95% full"
           runbook: docs/runbook.md#full-disk
+
+      - alert: PayledgerExceptionsOpen
+        expr: sum by (kind) (payledger_exceptions_open) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} exceptions of kind {{ $labels.kind }} are open"
+          runbook: docs/runbook.md#exceptions
+
+      - alert: PayledgerHealingBehind
+        expr: max(payledger_healing_behind_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The processor's event list is unread for {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#exceptions

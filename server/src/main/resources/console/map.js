@@ -67,7 +67,7 @@ export function clusterMap(status) {
     el('ul', { class: 'trouble' }, trouble('shard', shards, ['no_leader', 'degraded']),
       trouble('node', [...nodes.values()], ['down', 'catching_up'])),
     el('div', { class: 'zones' }, zones.map(([zone, members]) =>
-      group(`${zone && `${zone} · `}${count(members.length, 'node')}`, members.map(nodeCell)))),
+      group(`${zone && `Zone ${zone} · `}${count(members.length, 'node')}`, members.map(nodeCell)))),
     group(count(shards.length, 'shard'), shards.map(shardCell)), detail);
   return card('Shards and replicas', legend(dense
     ? [['good', 'healthy'], ['good leads', 'leads a shard'], ['warn', 'catching up or degraded'],

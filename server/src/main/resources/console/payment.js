@@ -21,7 +21,7 @@ export async function paymentPage(id) {
   const [payment, timeline] = await Promise.all([get(path`/v1/payments/${id}`), get(path`/v1/payments/${id}/timeline`)]);
   const amount = value => money(value, payment.currency);
   const adjustments = (title, parts) => parts.length > 0 && card(title, null,
-    table(['Id', 'Status', '>Amount'], parts.map(part => [part.id, badge(part.status), amount(part.amount)])));
+    table(['Id', 'Status', '>Amount'], parts.map(part => [el('span', { class: 'id wraps' }, part.id), badge(part.status), amount(part.amount)])));
   return [
     heading('Payment', payment.id, badge(payment.status)),
     el('div', { class: 'tiles' },

@@ -20,7 +20,8 @@ public final class ClientBuilder {
     private @Nullable SSLContext tls;
     private @Nullable WebhookSigner signer;
     private Duration timeout = Duration.ofSeconds(30);
-    private Duration attemptTimeout = Duration.ofSeconds(3);
+    /** Longer than a node waits for a shard, so that one stalled shard does not void a whole batch's answers. */
+    private Duration attemptTimeout = Duration.ofSeconds(4);
     private int connections = 16;
     private int maxPending = 100_000;
 
@@ -50,7 +51,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** How long a node may stay silent before another is tried. The default is 3 seconds; retries get up to 4x. */
+    /** How long a node may stay silent before another is tried. The default is 4 seconds; retries get up to 4x. */
     public ClientBuilder attemptTimeout(Duration attemptTimeout) {
         this.attemptTimeout = positive(attemptTimeout);
         return this;

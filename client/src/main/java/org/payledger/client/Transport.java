@@ -24,6 +24,7 @@ import tools.jackson.core.JacksonException;
 
 /** Makes single attempts over HTTP, and owns the client's threads. They are daemons, and end when idle. */
 final class Transport {
+    private static final URI HEALTH = URI.create("/health");
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,4}");
 
     private final Nodes nodes;
@@ -54,12 +55,18 @@ final class Transport {
      */
     CompletableFuture<Reply> attempt(String method, String path, Map<String, String> headers, byte[] body,
             int failedAttempts) {
-        URI node = nodes.pick();
-        HttpRequest.Builder request = HttpRequest.newBuilder(node.resolve(path))
+        URI target = URI.create(path);
+        HttpRequest.Builder request = HttpRequest.newBuilder()
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         if (body.length > 0) request.header("Content-Type", "application/json");
         headers.forEach(request::header);
-        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.build(),
+        CompletableFuture<Reply> reply = send(nodes.begin(), target, request, failedAttempts);
+        nodes.beginProbe().ifPresent(failed -> send(failed, HEALTH, HttpRequest.newBuilder(), 0));
+        return reply;
+    }
+
+    private CompletableFuture<Reply> send(URI node, URI target, HttpRequest.Builder request, int failedAttempts) {
+        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.uri(node.resolve(target)).build(),
                 HttpResponse.BodyHandlers.ofByteArray());
         // HttpRequest's own timeout ends with the headers, and a node can stall after them.
         Future<?> timeout = after(attemptTimeout.multipliedBy(1L << Math.min(failedAttempts, 2)),
@@ -67,7 +74,7 @@ final class Transport {
         return response.handleAsync((answer, failure) -> {
             timeout.cancel(false);
             Reply reply = failure == null ? read(node, answer) : noAnswer(node, failure);
-            if (!reply.succeeded() && !reply.refused()) nodes.failed(node);
+            nodes.end(node, reply.succeeded() || reply.refused());
             return reply;
         }, workers);
     }

@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.client.model.NewTransfer;
@@ -108,7 +110,21 @@ class WritesTest {
             dead.close();
             for (int i = 0; i < 9; i++)
                 client.transfer("k" + i, TRANSFER).join().orThrow();
-            assertThat(stalled.asked.size()).isBetween(1, 2);
+            assertThat(stalled.asked).flatExtracting(FakeNode.Asked::keys).hasSize(1);
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void returnsToANodeOnceItIsHealthy() throws IOException {
+        AtomicBoolean healthy = new AtomicBoolean();
+        try (FakeNode flaky = new FakeNode((asked, exchange) -> {
+            if (asked.target().equals("/health")) healthy.set(true);
+            if (healthy.get()) sendResults(exchange, asked, FakeNode::applied);
+        }); FakeNode steady = new FakeNode((asked, exchange) -> sendResults(exchange, asked, FakeNode::applied))) {
+            LedgerClient client = client(flaky, steady).build();
+            while (flaky.asked.size() < 3) client.transfer("k", TRANSFER).join().orThrow();
+            assertThat(flaky.asked).extracting(FakeNode.Asked::target).containsExactly("/v1/batch", "/health", "/v1/batch");
         }
     }
 
