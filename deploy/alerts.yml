@@ -85,3 +85,18 @@ groups:
         annotations:
           summary: "The processor's event list is unread for {{ $value | humanizeDuration }}"
           runbook: docs/runbook.md#exceptions
+
+      - alert: PayledgerAuditFinding
+        expr: payledger_audit_findings > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The audit found something wrong on {{ $labels.instance }}"
+          runbook: docs/runbook.md#audit-finding
+
+      - alert: PayledgerAuditBehind
+        expr: payledger_audit_lag_seconds > 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The audit on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+          runbook: docs/runbook.md#slow-or-overloaded

@@ -123,8 +123,10 @@ class WritesTest {
             if (healthy.get()) sendResults(exchange, asked, FakeNode::applied);
         }); FakeNode steady = new FakeNode((asked, exchange) -> sendResults(exchange, asked, FakeNode::applied))) {
             LedgerClient client = client(flaky, steady).build();
-            while (flaky.asked.size() < 3) client.transfer("k", TRANSFER).join().orThrow();
-            assertThat(flaky.asked).extracting(FakeNode.Asked::target).containsExactly("/v1/batch", "/health", "/v1/batch");
+            while (flaky.asked.size() < 3)
+                client.transfer("k", TRANSFER).join().orThrow();
+            assertThat(flaky.asked).extracting(FakeNode.Asked::target).containsExactly("/v1/batch", "/health",
+                    "/v1/batch");
         }
     }
 

@@ -87,7 +87,7 @@ public final class ShowCommand implements Runnable {
             return;
         }
         List<SubAccount> parts = client.subAccounts(account.id()).stream()
-.sorted(Comparator.comparingInt(SubAccount::shard)).toList();
+                .sorted(Comparator.comparingInt(SubAccount::shard)).toList();
         output.table(List.of("shard", "balance", "rights"), parts.stream().map(part -> List.of(part.shard(),
                 Money.format(part.balance(), account.currency()), Money.format(part.rights(), account.currency())))
                 .toList(), parts);
