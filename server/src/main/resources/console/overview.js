@@ -16,7 +16,7 @@ function tiles({ nodes, shards, traffic, audit, open_exceptions: exceptions }) {
   const findings = audit?.findings.length ?? 0;
   return [
     tile('Payments per second', number(traffic.payments_per_second), 'whole cluster'),
-    tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms, on the slowest node`),
+    tile('Latency, p99', `${number(traffic.p99_ms, 1)} ms`, `median ${number(traffic.p50_ms, 1)} ms · slowest node`),
     tile('Nodes up', `${number(up)} of ${number(nodes.length)}`, `${number(led)} of ${count(shards.length, 'shard')} led`,
       led < shards.length ? 'bad' : up < nodes.length ? 'warn' : 'good'),
     audit

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.node.PidFile;
+import org.payledger.server.config.ConfigFiles;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.demo.Demo;
 import picocli.CommandLine.Command;
@@ -63,6 +64,7 @@ public final class UpCommand implements Callable<Integer> {
             out.printf("ready: %s%n", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(" ")));
             out.printf("%d shards, with %s. The API key is in %s. Ctrl-C stops the cluster.%n", map.placements().size(),
                     InitCommand.describeReplicas(map), directory.accessFile());
+            out.println("Open the console: " + writeConsoleLink(cluster).toUri());
             if (traffic != null) out.println(traffic.describe());
             out.flush();
             for (int node : cluster.started())
@@ -71,6 +73,14 @@ public final class UpCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    /** A private page that opens the console signed in. Printing such a link would put the key in logs. */
+    private static Path writeConsoleLink(LocalCluster cluster) throws IOException {
+        Path page = cluster.root().resolve("console.html");
+        ConfigFiles.writePrivately(page, "<!doctype html><meta http-equiv=\"refresh\" content=\"0; url="
+                + cluster.urls().getFirst() + "/#key=" + cluster.apiKey() + "\">\n");
+        return page;
     }
 
     private void requireSameAs(ClusterMap map, ClusterDirectory directory) throws IOException {
