@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -40,6 +39,6 @@ class AlertRulesTest {
     }
 
     private List<String> find(String regex) {
-        return Pattern.compile(regex).matcher(rules).results().map((MatchResult found) -> found.group(1)).toList();
+        return Pattern.compile(regex).matcher(rules).results().map(found -> found.group(1)).toList();
     }
 }
