@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -127,7 +132,7 @@ class LibraryTrapsTest {
     }
 
     @Test
-    void aLeaderWhoseFsyncHangsHandsOver() throws IOException {
+    void aLeaderWhoseFsyncHangsHandsOverAndThenHalts() throws IOException {
         try (Group group = Group.started(root, 3)) {
             int sick = group.leader();
             var disk = new CompletableFuture<Void>();
@@ -135,6 +140,8 @@ class LibraryTrapsTest {
             group.write(1);
             group.await("another leader", () -> group.followersOf(sick).stream()
                     .anyMatch(node -> group.status(node).phase() == Phase.LEADING));
+            group.write(1);
+            group.awaitProblem(sick, "hung");
             disk.complete(null);
             group.write(1);
             group.awaitAgreement();
@@ -178,6 +185,25 @@ class LibraryTrapsTest {
     void theStockTransportAndItsDeserializerAreAbsent() {
         for (String name : List.of("com.alipay.remoting.rpc.RpcServer", "com.caucho.hessian.io.Hessian2Input"))
             assertThatThrownBy(() -> Class.forName(name)).isInstanceOf(ClassNotFoundException.class);
+    }
+
+    @Test
+    void theJvmCanStillSampleItsThreads() throws IOException {
+        Path samples = root.resolve("samples.jfr");
+        try (Group group = Group.started(root, 1); Recording recording = new Recording()) {
+            recording.enable("jdk.ExecutionSample").withPeriod(Duration.ofMillis(10));
+            recording.start();
+            group.await("a sample", () -> {
+                try {
+                    assertThat(new Random(1).longs(5_000_000).max()).isPresent();
+                    recording.dump(samples);
+                    return RecordingFile.readAllEvents(samples).stream()
+                            .anyMatch(event -> event.getEventType().getName().equals("jdk.ExecutionSample"));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
     }
 
     private static Device stalledUntil(CompletableFuture<Void> released) {

@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +39,7 @@ class ReplicationBench {
     Path root;
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
     private final List<Runnable> closers = new ArrayList<>();
+    private final List<NettyNetwork> networks = new ArrayList<>();
     private final List<Writer> writers = new ArrayList<>();
     private final long[] latencies = new long[4_000_000];
     private final AtomicInteger entries = new AtomicInteger();
@@ -60,7 +63,9 @@ class ReplicationBench {
         for (int bytes : List.of(2_000, 16_000, 256_000))
             System.out.println(step(bytes, false));
         System.out.println(step(2_000, true));
+        System.out.println(failover());
         closers.forEach(Runnable::run);
+        networks.stream().skip(1).forEach(NettyNetwork::close);
     }
 
     private String step(int bytes, boolean reading) {
@@ -84,6 +89,21 @@ class ReplicationBench {
                         cpuMicros / sorted.length);
     }
 
+    /** Cuts node 1 off, and times how long each group that it led is without a leader. */
+    private String failover() {
+        List<Integer> led = IntStream.range(0, GROUPS).filter(group -> writers.get(group).leads()).boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<Long> millis = new ArrayList<>();
+        addresses.remove(1);
+        long start = System.nanoTime();
+        CompletableFuture.runAsync(networks.getFirst()::close);
+        for (; !led.isEmpty(); LockSupport.parkNanos(1_000_000)) {
+            led.removeIf(group -> (writers.get(GROUPS + group).leads() || writers.get(2 * GROUPS + group).leads())
+                    && millis.add((System.nanoTime() - start) / 1_000_000));
+        }
+        return "failover of each group, in ms: " + millis;
+    }
+
     private static Duration cpu() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
@@ -95,7 +115,7 @@ class ReplicationBench {
         var options = new ConsensusOptions(root.resolve("data-" + node), root.resolve("witness-" + node));
         Consensus consensus = Consensus.start(options, network);
         closers.add(consensus::close);
-        closers.add(network::close);
+        networks.add(network);
         for (int group = 0; group < GROUPS; group++) {
             Consensus.found(options.directory(), group, node, NODES);
             Writer writer = new Writer();

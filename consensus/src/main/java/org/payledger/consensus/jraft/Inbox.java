@@ -1,6 +1,5 @@
 package org.payledger.consensus.jraft;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
@@ -25,7 +24,7 @@ final class Inbox {
     private static final int MAX_WAITING = 256;
 
     private final EngineParts parts;
-    private final NodeImpl node;
+    private final ImpatientNode node;
     private final Outbox outbox;
     private final CheckpointAdapter checkpoints;
     private final LongSupplier appliedIndex;
@@ -34,7 +33,8 @@ final class Inbox {
     private final AtomicLong leaderCommitIndex = new AtomicLong();
     private volatile boolean closed;
 
-    Inbox(EngineParts parts, NodeImpl node, Outbox outbox, CheckpointAdapter checkpoints, LongSupplier appliedIndex) {
+    Inbox(EngineParts parts, ImpatientNode node, Outbox outbox, CheckpointAdapter checkpoints,
+            LongSupplier appliedIndex) {
         this.parts = parts;
         this.node = node;
         this.outbox = outbox;
@@ -69,11 +69,8 @@ final class Inbox {
             case AppendEntriesRequest append -> {
                 leaderCommitIndex.accumulateAndGet(append.getCommittedIndex(), Math::max);
                 Runnable task = () -> handle(answer, () -> node.handleAppendEntriesRequest(append, answer));
-                if (append.getTerm() == parts.log().vote().term() && isIdle()) {
-                    task.run();
-                } else {
-                    enqueue(task, responder);
-                }
+                boolean routine = append.getTerm() == parts.log().vote().term() && isIdle();
+                if (!routine || !node.tryChanging(task)) enqueue(task, responder);
             }
             case RequestVoteRequest vote -> enqueue(() -> handle(answer,
                     () -> vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote)),
@@ -127,10 +124,8 @@ final class Inbox {
 
     /** The library's queue of commits to apply blocks when it is full. */
     private boolean isFarBehindOnApplying(AppendEntriesRequest append) {
-        long committed = Math.min(append.getCommittedIndex(), parts.log().lastIndex());
-        long behind = committed - appliedIndex.getAsLong();
-        return behind > JRaftEngine.QUEUE_SLOTS / 2 && committed <= append.getPrevLogIndex()
-                && node.getLastCommittedIndex() > appliedIndex.getAsLong();
+        return Math.min(append.getCommittedIndex(), append.getPrevLogIndex())
+                - appliedIndex.getAsLong() > JRaftEngine.QUEUE_SLOTS / 2;
     }
 
     private void handle(Answer answer, Supplier<@Nullable Message> handler) {

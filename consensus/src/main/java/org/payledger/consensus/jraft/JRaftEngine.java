@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
@@ -47,12 +46,14 @@ public final class JRaftEngine implements Engine {
     }
 
     private final EngineParts parts;
-    private final NodeImpl node;
+    private final ImpatientNode node;
     private final LogAdapter log;
     private final CheckpointAdapter checkpoints;
     private final Callbacks callbacks;
     private final Inbox inbox;
     private final ReadIndexRequest readIndex;
+    private final AtomicLong appliedIndex = new AtomicLong();
+    private volatile int leader = ReplicaStatus.NO_LEADER;
 
     /** Starts the engine, whose state machine must already hold the latest checkpoint. */
     public JRaftEngine(EngineParts parts) {
@@ -70,9 +71,10 @@ public final class JRaftEngine implements Engine {
         options.setServiceFactory(new Storages(log, new VoteAdapter(parts.log(), parts.host(), patience), checkpoints));
         ThreadPoolsFactory.registerThreadPool(name, new Errands(parts.workers()));
         NodeManager.getInstance().addAddress(self.getEndpoint());
-        NodeImpl starting = new NodeImpl(name, self);
+        ImpatientNode starting = new ImpatientNode(name, self);
         node = starting;
-        inbox = new Inbox(parts, starting, outbox, checkpoints, callbacks::appliedIndex);
+        inbox = new Inbox(parts, starting, outbox, checkpoints,
+                () -> Math.max(callbacks.appliedIndex(), appliedIndex.get()));
         readIndex = ReadIndexRequest.newBuilder().setGroupId(name).setServerId(self.toString()).build();
         if (!ScopedValue.where(TimerFactory.PATIENCE, patience).where(RpcFactory.OUTBOX, outbox)
                 .call(() -> starting.init(options))) {
@@ -121,8 +123,11 @@ public final class JRaftEngine implements Engine {
 
     @Override
     public int leader() {
-        PeerId leader = node.getLeaderId();
-        return leader == null ? ReplicaStatus.NO_LEADER : Peers.member(leader).node();
+        node.tryLooking(() -> {
+            PeerId known = node.getLeaderId();
+            leader = known == null ? ReplicaStatus.NO_LEADER : Peers.member(known).node();
+        });
+        return leader;
     }
 
     @Override
@@ -132,11 +137,10 @@ public final class JRaftEngine implements Engine {
 
     @Override
     public long appliedIndex() {
-        try {
-            return Math.max(callbacks.appliedIndex(), node.getLastAppliedLogIndex());
-        } catch (IllegalStateException stopped) {
-            return callbacks.appliedIndex();
-        }
+        node.tryLooking(() -> {
+            if (node.getNodeState().isActive()) appliedIndex.accumulateAndGet(node.getLastAppliedLogIndex(), Math::max);
+        });
+        return Math.max(callbacks.appliedIndex(), appliedIndex.get());
     }
 
     @Override
