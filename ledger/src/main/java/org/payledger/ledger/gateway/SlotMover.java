@@ -18,12 +18,13 @@ final class SlotMover {
     private static final byte[] START = new byte[0];
 
     private final Calls calls;
+    private int pausedRows;
 
     SlotMover(Calls calls) {
         this.calls = calls;
     }
 
-    CompletableFuture<Boolean> move(int from, int to, int target) {
+    CompletableFuture<Integer> move(int from, int to, int target) {
         return Futures.loop(from,
                 slot -> calls.atOwner(slot, shard -> calls.write(shard, new Command.BeginMove(slot, to, target)))
                         .thenCompose(reply -> switch (reply) {
@@ -32,23 +33,27 @@ final class SlotMover {
                                 int ownedUpTo = ByteBuffer.wrap(((Reply.More) reply).cursor()).getChar();
                                 yield completedFuture(ownedUpTo < to ? Optional.of(ownedUpTo) : Optional.empty());
                             }
-                        }));
+                        }))
+                .thenApply(_ -> pausedRows);
     }
 
     /** Once a source says that the move has ended, the target has taken everything, and ignores the rest of this. */
     CompletableFuture<Boolean> finish(Move move) {
-        return copy(move, cursor -> new Query.Claims(move, cursor))
+        return copy(move, cursor -> new Query.Claims(move, cursor), false)
                 .thenCompose(_ -> repeat(move, cursor -> new Command.Pack(move, cursor)))
-                .thenCompose(_ -> copy(move, cursor -> new Query.Packed(move, cursor)))
+                .thenCompose(_ -> copy(move, cursor -> new Query.Packed(move, cursor), true))
                 .thenCompose(_ -> deliver(move, new Command.Own(move)))
                 .thenCompose(_ -> repeat(move, _ -> new Command.EndMove(move)));
     }
 
-    private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
+    private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query, boolean paused) {
         return Futures.loop(START, cursor -> calls.read(move.source(), query.apply(cursor))
                 .thenCompose(reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
                         ? deliver(move, new Command.Unpack(move, parcels))
-                                .thenApply(_ -> next.length == 0 ? Optional.empty() : Optional.of(next))
+                                .thenApply(_ -> {
+                                    if (paused) pausedRows += parcels.size();
+                                    return next.length == 0 ? Optional.empty() : Optional.of(next);
+                                })
                         : completedFuture(Optional.empty())));
     }
 

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -73,8 +72,7 @@ public final class Gossip {
 
     /** The median time of this node and those that it is in touch with, or its own while too few have answered. */
     public long clockMicros() {
-        OptionalLong median = clock.microsAmong(witnesses);
-        return median.isPresent() ? median.getAsLong() : clock.ownMicros();
+        return clock.microsAmong(witnesses, 3).orElseGet(clock::ownMicros);
     }
 
     /** Whether some node has answered lately, if there is any other. */

@@ -7,9 +7,10 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
- * The time that a majority of some nodes' clocks has reached, so that one wild clock cannot move it ahead. A peer's
+ * The median of some nodes' clocks, or the earlier of two, so that one wild clock cannot move time ahead. A peer's
  * last reading is carried forward by this node's monotonic clock, which setting the date does not touch. Thread-safe.
  */
 public final class MedianClock {
@@ -18,13 +19,7 @@ public final class MedianClock {
     /** A reading of a node that is gone must not make a majority with a second wild clock later. */
     private static final long READING_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private static final long UNKNOWN = Long.MIN_VALUE;
-
-    private record Reading(long micros, long heardNanos) {
-        long at(long nanos) {
-            return nanos - heardNanos < READING_LIFE_NANOS ? micros + (nanos - heardNanos) / 1000 : UNKNOWN;
-        }
-    }
+    private record Reading(long micros, long heardNanos) {}
 
     private final int self;
     private final LongSupplier wallMicros;
@@ -42,19 +37,37 @@ public final class MedianClock {
         return wallMicros.getAsLong();
     }
 
-    /** Empty unless the clocks of a majority of the nodes are known. */
-    public OptionalLong microsAmong(List<Integer> nodes) {
+    /**
+     * The time for a shard's next log entry, which needs the clocks of a majority of its voters. The shard's other
+     * nodes count too: a new shard starts with one voter, whose clock alone could drag the whole ledger ahead. Only a
+     * quorum that an operator has forced may go by one clock, and only while no other is known.
+     */
+    public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters) {
+        Placement placement = map.placements().get(shard);
+        int majority = voters.size() / 2 + 1;
+        if (voters.size() >= map.replicas()) return microsAmong(voters, majority);
+        boolean young = placement.members().size() < map.replicas();
+        return microsAmong(Stream.concat(voters.stream(), placement.involved()).distinct().toList(),
+                young ? Math.max(2, majority) : majority);
+    }
+
+    /** The lower median of those of the nodes' clocks that are known, or empty if fewer than {@code needed} are. */
+    OptionalLong microsAmong(List<Integer> nodes, int needed) {
         long own = ownMicros();
         long now = nanos.getAsLong();
         long[] times = new long[nodes.size()];
-        for (int i = 0; i < times.length; i++) {
-            int node = nodes.get(i);
+        int known = 0;
+        for (int node : nodes) {
             Reading reading = readings.get(node);
-            times[i] = node == self ? own : reading == null ? UNKNOWN : reading.at(now);
+            if (node == self) {
+                times[known++] = own;
+            } else if (reading != null && now - reading.heardNanos() < READING_LIFE_NANOS) {
+                times[known++] = reading.micros() + (now - reading.heardNanos()) / 1000;
+            }
         }
-        Arrays.sort(times);
-        long median = times.length == 0 ? UNKNOWN : times[(times.length - 1) / 2];
-        if (median == UNKNOWN) return OptionalLong.empty();
+        if (known < needed) return OptionalLong.empty();
+        Arrays.sort(times, 0, known);
+        long median = times[(known - 1) / 2];
         return OptionalLong.of(Math.abs(own - median) <= TOLERANCE_MICROS ? own : median);
     }
 

@@ -1,6 +1,5 @@
 package org.payledger.server.cluster;
 
-import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -9,8 +8,11 @@ import org.payledger.server.routing.BackgroundGateway;
  * before it starts, so whoever leads next finishes that same move. One thread at a time calls it.
  */
 public final class SlotSpreader {
-    /** Requests for a slot wait while it moves, so moves are sized to take about this long. */
-    private static final Duration PACE = Duration.ofMillis(150);
+    /**
+     * Requests for a slot wait while its accounts pass over, so moves are sized to carry about this many. Time is no
+     * guide: a move's round trips cost the same however small it is.
+     */
+    private static final int ROWS_AT_ONCE = 4_000;
     private static final int MAX_SLOTS = 256;
 
     private final Steward.Context node;
@@ -29,10 +31,9 @@ public final class SlotSpreader {
         while (leads.getAsBoolean() && announced(node.maps().current()).moving() != null) {
             SlotMove move = node.register().change(this::announced).join().moving();
             if (move == null) return;
-            long start = System.nanoTime();
-            gateway.call(ledger -> ledger.moveSlots(move.from(), move.to(), move.target())).join();
-            double share = PACE.toNanos() / (double) (System.nanoTime() - start);
-            slotsAtOnce = Math.clamp((long) (slotsAtOnce * Math.min(share, 2)), 1, MAX_SLOTS);
+            int rows = gateway.call(ledger -> ledger.moveSlots(move.from(), move.to(), move.target())).join();
+            long fitting = (long) (move.to() - move.from()) * ROWS_AT_ONCE / Math.max(1, rows);
+            slotsAtOnce = Math.clamp(Math.min(fitting, 4L * slotsAtOnce), 1, MAX_SLOTS);
             node.register().change(map -> move.equals(map.moving())
                     ? announced(map.with(map.slots().assign(move.from(), move.to(), move.target()), null))
                     : map).join();

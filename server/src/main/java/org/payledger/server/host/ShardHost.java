@@ -40,7 +40,7 @@ public final class ShardHost {
     /** The time for new entries, given the shard's voters. Empty if too few of their clocks are known. */
     @FunctionalInterface
     public interface Clock {
-        OptionalLong microsAmong(List<Integer> voters);
+        OptionalLong microsFor(int shard, List<Integer> voters);
     }
 
     private final int number;
@@ -147,7 +147,7 @@ public final class ShardHost {
     }
 
     private boolean propose(List<Frame> frames, List<Caller> callers) {
-        OptionalLong now = clock.microsAmong(replica.status().members());
+        OptionalLong now = clock.microsFor(number, replica.status().members());
         if (now.isEmpty()) return false;
         byte[] entry = new Batch(now.getAsLong(), frames).encode();
         entryBytes.record(entry.length);
@@ -155,7 +155,7 @@ public final class ShardHost {
     }
 
     private void announce(ReplicaStatus status) {
-        if (status.phase() == Phase.LEADING && clock.microsAmong(status.members()).isPresent()) {
+        if (status.phase() == Phase.LEADING && clock.microsFor(number, status.members()).isPresent()) {
             awaitingLeadership.forEach(tell -> tell.accept(true));
         }
     }

@@ -111,7 +111,8 @@ public final class Node implements AutoCloseable {
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
                 tuning.electionTimeout(), tuning.checkpointLogBytes()), network);
-        hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()), clock::microsAmong,
+        hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
+                (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 registry));
         leaders = new Leaders(new NetworkCourier(network, hosts::get), shard -> maps.current().holdersOf(shard));
 

@@ -12,6 +12,7 @@ class MedianClockTest {
     private static final long YEAR = TimeUnit.DAYS.toMicros(365);
     private static final long NOW = 57 * YEAR;
     private static final List<Integer> THREE = List.of(0, 1, 2);
+    private static final ClusterMap MAP = Clusters.founded(3, 0, 1, 3);
 
     private long wallMicros = NOW;
     private long nanos;
@@ -19,11 +20,11 @@ class MedianClockTest {
 
     @Test
     void givesNoTimeUntilAMajorityIsKnown() {
-        assertThat(clock.microsAmong(THREE)).isEmpty();
+        assertThat(clock.microsFor(MAP, 0, THREE)).isEmpty();
         clock.heard(2, NOW - 500);
-        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
-        assertThat(clock.microsAmong(List.of(0, 1, 2, 3, 4))).isEmpty();
-        assertThat(clock.microsAmong(List.of(0))).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, List.of(0, 1, 2, 3, 4))).isEmpty();
+        assertThat(clock.microsFor(Clusters.founded(1, 0, 1, 1), 0, List.of(0))).hasValue(NOW);
     }
 
     @ParameterizedTest
@@ -33,7 +34,7 @@ class MedianClockTest {
         clock.heard(2, NOW);
         nanos += 400_000_000;
         wallMicros += direction * YEAR;
-        assertThat(clock.microsAmong(THREE)).hasValue(NOW + 400_000);
+        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW + 400_000);
     }
 
     @ParameterizedTest
@@ -41,16 +42,16 @@ class MedianClockTest {
     void ignoresAPeersJumpOfAYear(int direction) {
         clock.heard(1, NOW + direction * YEAR);
         clock.heard(2, NOW);
-        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
     }
 
     @Test
     void neverRunsAheadWhenOnlyTwoClocksAreKnown() {
         clock.heard(1, NOW + YEAR);
-        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
         clock.heard(1, NOW);
         wallMicros += YEAR;
-        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
     }
 
     @Test
@@ -58,6 +59,23 @@ class MedianClockTest {
         clock.heard(1, NOW + YEAR);
         nanos += TimeUnit.MINUTES.toNanos(1);
         clock.heard(2, NOW + YEAR);
-        assertThat(clock.microsAmong(THREE)).hasValue(NOW);
+        assertThat(clock.microsFor(MAP, 0, THREE)).hasValue(NOW);
+    }
+
+    @Test
+    void theFounderOfANewShardIsNotTrustedAlone() {
+        ClusterMap young = MAP.with(0, new Placement(List.of(0), null, THREE));
+        wallMicros += YEAR;
+        assertThat(clock.microsFor(young, 0, List.of(0))).isEmpty();
+        clock.heard(1, NOW);
+        assertThat(clock.microsFor(young, 0, List.of(0))).hasValue(NOW);
+    }
+
+    @Test
+    void aForcedQuorumServesAloneButHeedsAnyOtherClock() {
+        assertThat(clock.microsFor(MAP, 0, List.of(0))).hasValue(NOW);
+        wallMicros += YEAR;
+        clock.heard(2, NOW);
+        assertThat(clock.microsFor(MAP, 0, List.of(0))).hasValue(NOW);
     }
 }
