@@ -63,7 +63,7 @@ final class Trial {
             clients.start(racesPerSecond);
             say("traffic is running");
             Thread.sleep(WARM_UP);
-            ordeal.run(this);
+            endure(ordeal);
             end = recorder.now();
             say("settling unknown outcomes");
             clients.settle(PATIENCE);
@@ -73,8 +73,7 @@ final class Trial {
             List<String> audit = health.auditFindings();
             findings.expect(RECOVERY, audit.isEmpty(), () -> "the ledger's own audit found " + audit);
         } catch (TimeoutException e) {
-            findings.fail(RECOVERY,
-                    "gave up waiting: " + e.getMessage() + "; the last unknown was " + clients.lastUnknown());
+            gaveUp(e);
         }
         clients.close();
         var history = new History(recorder.exchanges(), recorder.listings(), feed);
@@ -84,6 +83,19 @@ final class Trial {
         return report(history,
                 new Timeline(history.exchanges(), new Window(start, end == 0 ? recorder.now() : end), episodes),
                 directory);
+    }
+
+    /** A cluster that does not recover ends the faults, but what it did is still checked. */
+    private void endure(Ordeal ordeal) throws IOException, InterruptedException {
+        try {
+            ordeal.run(this);
+        } catch (TimeoutException e) {
+            gaveUp(e);
+        }
+    }
+
+    private void gaveUp(TimeoutException e) {
+        findings.fail(RECOVERY, "gave up waiting: " + e.getMessage() + "; the last unknown was " + clients.lastUnknown());
     }
 
     /** Inflicts the faults in random order, each once before any twice, until the time is up and each has had its turn. */
