@@ -30,6 +30,8 @@ public enum Fault {
     OLD_DISK_BEHIND,
     /** A shard is added, and a node is killed while slots move to it. */
     ADD_SHARD,
+    /** A shard is added for each node, while one node's clock is a year ahead. */
+    ADD_SHARDS_CLOCK_AHEAD,
     /** A node is added and then drained, and another is killed while replicas move each way. */
     ADD_NODE,
     /** Clients are cut off for 30 s, and then retry everything at once. Not among the defaults. */
@@ -37,7 +39,7 @@ public enum Fault {
 
     boolean needsMachine() {
         return switch (this) {
-            case SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP -> true;
+            case SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP, ADD_SHARDS_CLOCK_AHEAD -> true;
             default -> false;
         };
     }

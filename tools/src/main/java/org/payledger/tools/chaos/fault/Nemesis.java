@@ -55,7 +55,8 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             }
             case EMPTY_DISK_BEHIND -> forgetBesideLaggard(victim, emptying(victim));
             case OLD_DISK_BEHIND -> forgetBesideLaggard(victim, ageing(victim));
-            case ADD_SHARD -> crashDuring(victim, "shards", Integer.toString(bed.oneMoreShard()));
+            case ADD_SHARD -> crashDuring(victim, "shards", bed.moreShards(1));
+            case ADD_SHARDS_CLOCK_AHEAD -> growWithClockAhead(victim);
             case ADD_NODE -> addAndDrain(victim);
             case RETRY_STORM -> storm();
         };
@@ -128,6 +129,16 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         crashDuring(victim, "drain", Integer.toString(added));
         bed.cluster().stop(added);
         return "node " + added + " came and went";
+    }
+
+    private String growWithClockAhead(int victim) throws IOException, InterruptedException, TimeoutException {
+        bed.machine(victim).set(CLOCK_OFFSET_SECONDS, YEAR_SECONDS);
+        try {
+            Testbed.finish(bed.administer("shards", bed.moreShards(bed.nodes().size())));
+        } finally {
+            bed.machine(victim).set(CLOCK_OFFSET_SECONDS, 0);
+        }
+        return "";
     }
 
     private String crashDuring(int victim, String... command)

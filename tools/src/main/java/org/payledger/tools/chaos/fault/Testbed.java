@@ -119,8 +119,10 @@ public final class Testbed implements AutoCloseable {
         cluster.start(node, machines.isEmpty() ? Map.of() : machines.get(node).environment());
     }
 
-    int oneMoreShard() {
-        return ++shards;
+    /** The new total, as an argument of {@code cluster shards}. */
+    String moreShards(int count) {
+        shards += count;
+        return Integer.toString(shards);
     }
 
     /** Adds and starts a node that has no proxies and no clients, and returns its number. */
