@@ -1,6 +1,7 @@
 package org.payledger.tools.chaos;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
+
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.fault.Fault;
@@ -85,42 +86,40 @@ public final class ChaosCommand implements Callable<Integer> {
             throw new CommandFailure("with --against, the faults are yours to cause");
         Path directory = newDirectory();
         spec.commandLine().getOut().printf("seed %d%n", seed);
-        return (against == null ? onOwnCluster(directory) : onGivenCluster(against, directory)) ? 0 : 1;
+        boolean passed = against == null
+                ? onOwnCluster(directory)
+                : run(against, null, directory, (_, _) -> Thread.sleep(Duration.ofSeconds(seconds)));
+        return passed ? 0 : 1;
     }
 
     private boolean onOwnCluster(Path directory) throws IOException, InterruptedException {
         List<Fault> chosen = faults != null
                 ? faults
                 : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM).toList();
-        try (var bed = new Testbed(directory.resolve("cluster"), nodes, shards,
+        Path root = directory.resolve("cluster");
+        try (var bed = new Testbed(root, nodes, shards,
                 port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
             if (!defaultSettings) bed.hurry();
             bed.start(chosen);
-            LocalCluster cluster = bed.cluster();
-            boolean passed = run(LoadSettings.of(bed.clientUrls(), cluster.apiKey()), cluster.webhookSecret(),
-                    directory,
-                    clients -> trial -> trial.inflict(new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff),
-                            chosen, Duration.ofSeconds(seconds)));
+            boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), directory, (trial, clients) -> trial
+                    .inflict(new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff), chosen,
+                            Duration.ofSeconds(seconds)));
             if (passed) bed.discardData();
             return passed;
         }
     }
 
-    private boolean onGivenCluster(Path file, Path directory) throws IOException, InterruptedException {
-        ClusterOptions cluster = CommandLine.populateCommand(new ClusterOptions(), "--cluster=" + file);
-        LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null));
-        return run(settings, cluster.webhookSecret(), directory, _ -> _ -> Thread.sleep(Duration.ofSeconds(seconds)));
-    }
-
-    private boolean run(LoadSettings cluster, String webhookSecret, Path directory,
-            Function<Clients, Trial.Ordeal> ordeal) throws IOException, InterruptedException {
+    private boolean run(Path clusterFile, @Nullable List<URI> through, Path directory, Trial.Ordeal ordeal)
+            throws IOException, InterruptedException {
+        ClusterOptions cluster = CommandLine.populateCommand(new ClusterOptions(), "--cluster=" + clusterFile);
+        LoadSettings settings = LoadSettings.of(through != null ? through : cluster.urls(), cluster.apiKey())
+                .trusting(cluster.ca().orElse(null)).withConnections(128, 4)
+                .withTimeout(Duration.ofMillis(timeoutMillis));
         var recorder = new Recorder();
-        LoadSettings settings = cluster.withConnections(128, 4).withTimeout(Duration.ofMillis(timeoutMillis));
         var people = new Population(customers, Math.ceilDiv(customers, 25));
-        try (var health = new Health(cluster);
-                var clients = new Clients(settings, webhookSecret, people, rate, seed, recorder)) {
-            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal.apply(clients), races,
-                    directory);
+        try (var health = new Health(settings, clusterFile);
+                var clients = new Clients(settings, cluster.webhookSecret(), people, rate, seed, recorder)) {
+            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, directory);
         }
     }
 

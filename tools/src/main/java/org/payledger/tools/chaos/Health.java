@@ -1,8 +1,12 @@
 package org.payledger.tools.chaos;
 
 import io.netty.channel.EventLoopGroup;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -12,6 +16,8 @@ import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
+import org.payledger.tools.verify.VerifyCommand;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** What the nodes say of themselves. */
@@ -19,8 +25,10 @@ final class Health implements AutoCloseable {
     private final EventLoopGroup loops = LoadClient.newLoops(1);
     private final LoadClient client;
     private final int nodes;
+    private final Path clusterFile;
 
-    Health(LoadSettings settings) {
+    Health(LoadSettings settings, Path clusterFile) {
+        this.clusterFile = clusterFile;
         client = new LoadClient(loops.next(), settings);
         nodes = settings.urls().size();
     }
@@ -34,6 +42,14 @@ final class Health implements AutoCloseable {
             if (System.nanoTime() - deadline > 0) throw new TimeoutException("not every node is healthy: " + answers);
             Thread.sleep(100);
         }
+    }
+
+    /** Runs {@code payledger verify}, and returns what it printed unless it found all well. */
+    Optional<String> verify() {
+        var text = new StringWriter();
+        var out = new PrintWriter(text);
+        int exitCode = new CommandLine(new VerifyCommand()).setOut(out).setErr(out).execute("--cluster=" + clusterFile);
+        return exitCode == 0 ? Optional.empty() : Optional.of(text.toString());
     }
 
     /** What the ledger's own audit has found, on any node. */

@@ -1,5 +1,6 @@
 package org.payledger.tools.chaos;
 
+import static org.payledger.tools.chaos.check.Promise.AUDIT;
 import static org.payledger.tools.chaos.check.Promise.RECOVERY;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.payledger.tools.chaos.Timeline.Episode;
 import org.payledger.tools.chaos.check.Checker;
@@ -31,7 +33,7 @@ final class Trial {
 
     /** What happens while the traffic runs. */
     interface Ordeal {
-        void run(Trial trial) throws IOException, InterruptedException, TimeoutException;
+        void run(Trial trial, Clients clients) throws IOException, InterruptedException, TimeoutException;
     }
 
     private final Clients clients;
@@ -70,8 +72,11 @@ final class Trial {
             health.await(PATIENCE);
             say("replaying every key and reading everything back");
             feed = clients.readBack(PATIENCE);
+            say("verifying every replica");
+            Optional<String> unverified = health.verify();
+            findings.expect(AUDIT, unverified.isEmpty(), unverified::orElseThrow);
             List<String> audit = health.auditFindings();
-            findings.expect(RECOVERY, audit.isEmpty(), () -> "the ledger's own audit found " + audit);
+            findings.expect(AUDIT, audit.isEmpty(), audit::toString);
         } catch (TimeoutException e) {
             gaveUp(e);
         }
@@ -88,14 +93,15 @@ final class Trial {
     /** A cluster that does not recover ends the faults, but what it did is still checked. */
     private void endure(Ordeal ordeal) throws IOException, InterruptedException {
         try {
-            ordeal.run(this);
+            ordeal.run(this, clients);
         } catch (TimeoutException e) {
             gaveUp(e);
         }
     }
 
     private void gaveUp(TimeoutException e) {
-        findings.fail(RECOVERY, "gave up waiting: " + e.getMessage() + "; the last unknown was " + clients.lastUnknown());
+        findings.fail(RECOVERY,
+                "gave up waiting: " + e.getMessage() + "; the last unknown was " + clients.lastUnknown());
     }
 
     /** Inflicts the faults in random order, each once before any twice, until the time is up and each has had its turn. */

@@ -15,6 +15,7 @@ public enum Promise {
     HOLDS("A hold ends once, and a transaction is reversed once"),
     SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
     LISTS("Statements, payment lists and the feed neither skip nor repeat"),
+    AUDIT("The ledger's own audit and verify find nothing on any replica"),
     RECOVERY("No node stops without a cause, and all serve again after the faults");
 
     private final String text;

@@ -127,7 +127,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         crashDuring(victim, "wait");
         linger();
         crashDuring(victim, "drain", Integer.toString(added));
-        bed.cluster().stop(added);
+        bed.stop(added);
         return "node " + added + " came and went";
     }
 

@@ -96,8 +96,8 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
-    public LocalCluster cluster() {
-        return cluster;
+    void stop(int node) {
+        cluster.stop(node);
     }
 
     /** Where clients must call for their requests to be cut. */
