@@ -4,8 +4,6 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Capture;
 import org.payledger.client.model.NewHold;
 import org.payledger.tools.cli.Money;
-import org.payledger.tools.cli.Output;
-import org.payledger.tools.lookup.Views;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,18 +14,9 @@ import picocli.CommandLine.Parameters;
         HoldCommand.Place.class, HoldCommand.Take.class, HoldCommand.Release.class})
 public final class HoldCommand {
     @Command(name = "place", description = "Set money aside for a merchant.")
-    static final class Place implements Runnable {
-        @Parameters(index = "0", paramLabel = "CUSTOMER")
-        private String customer;
-
-        @Parameters(index = "1", paramLabel = "MERCHANT")
-        private String merchant;
-
-        @Parameters(index = "2", paramLabel = "AMOUNT", converter = Money.MinorUnits.class, description = Money.HELP)
-        private long amount;
-
-        @Parameters(index = "3", paramLabel = "CURRENCY", converter = Money.Code.class)
-        private String currency;
+    static final class Place extends KeyedCommand {
+        @Mixin
+        private Movement money;
 
         @Option(names = "--expires-in", paramLabel = "SECONDS", description = "Default: 7 days")
         private @Nullable Long expiresIn;
@@ -35,21 +24,15 @@ public final class HoldCommand {
         @Mixin
         private Metadata metadata;
 
-        @Mixin
-        private Keyed keyed;
-
-        @Mixin
-        private Output output;
-
         @Override
         public void run() {
-            var hold = new NewHold(customer, merchant, amount, currency, expiresIn, metadata.fields());
-            new Views(output).hold(keyed.send(output, (client, key) -> client.placeHold(key, hold)));
+            var hold = new NewHold(money.from, money.to, money.amount, money.currency, expiresIn, metadata.fields());
+            views().hold(send((client, key) -> client.placeHold(key, hold)));
         }
     }
 
     @Command(name = "capture", description = "Pay some or all of a hold, and release the rest.")
-    static final class Take implements Runnable {
+    static final class Take extends KeyedCommand {
         @Parameters(index = "0", paramLabel = "HOLD")
         private String hold;
 
@@ -62,34 +45,22 @@ public final class HoldCommand {
         @Mixin
         private Metadata metadata;
 
-        @Mixin
-        private Keyed keyed;
-
-        @Mixin
-        private Output output;
-
         @Override
         public void run() {
             var capture = new Capture(amount, fee, metadata.fields());
-            new Views(output)
-                    .payment(keyed.send(output, (client, key) -> client.captureHold(key, hold, capture)));
+            views()
+                    .payment(send((client, key) -> client.captureHold(key, hold, capture)));
         }
     }
 
     @Command(name = "void", description = "Release a hold.")
-    static final class Release implements Runnable {
+    static final class Release extends KeyedCommand {
         @Parameters(paramLabel = "HOLD")
         private String hold;
 
-        @Mixin
-        private Keyed keyed;
-
-        @Mixin
-        private Output output;
-
         @Override
         public void run() {
-            new Views(output).hold(keyed.send(output, (client, key) -> client.voidHold(key, hold)));
+            views().hold(send((client, key) -> client.voidHold(key, hold)));
         }
     }
 }

@@ -3,8 +3,6 @@ package org.payledger.tools.money;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.NewRefund;
 import org.payledger.tools.cli.Money;
-import org.payledger.tools.cli.Output;
-import org.payledger.tools.lookup.Views;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code payledger refund}. */
 @Command(name = "refund", description = "Return some or all of a payment to its customer.")
-public final class RefundCommand implements Runnable {
+public final class RefundCommand extends KeyedCommand {
     @Parameters(index = "0", paramLabel = "PAYMENT", description = "The payment's id.")
     private String payment;
 
@@ -25,15 +23,9 @@ public final class RefundCommand implements Runnable {
     @Mixin
     private Metadata metadata;
 
-    @Mixin
-    private Keyed keyed;
-
-    @Mixin
-    private Output output;
-
     @Override
     public void run() {
         var request = new NewRefund(payment, amount, refund, metadata.fields());
-        new Views(output).refund(keyed.send(output, (client, key) -> client.refund(key, request)));
+        views().refund(send((client, key) -> client.refund(key, request)));
     }
 }

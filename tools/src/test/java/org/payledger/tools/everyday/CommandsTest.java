@@ -58,6 +58,21 @@ record CommandsTest(TestCluster cluster) {
     }
 
     @Test
+    void holdsAndReversalsMoveWhatTheySay() {
+        run("account create guest customer GBP --opening-balance 1000");
+        run("account create hotel merchant GBP");
+        run("hold void " + json("hold place guest hotel 1000 GBP").get("id").asString());
+        String hold = json("hold place guest hotel 600 GBP --expires-in 600").get("id").asString();
+        assertThat(run("show guest")).containsPattern("held +6.00 GBP");
+        run("hold capture " + hold + " 500 --fee 50");
+        assertThat(run("show " + hold)).containsPattern("status +captured");
+
+        String payout = json("transfer hotel funding:GBP 450 GBP").get("id").asString();
+        assertThat(run("reverse " + payout)).containsPattern("hotel +4.50 GBP");
+        assertThat(json("show guest").get("available").asLong()).isEqualTo(500);
+    }
+
+    @Test
     void exitCodesTellRefusedFromMistypedFromUnknown() throws IOException {
         assertThat(attempt("pay nobody nowhere 1 USD")).returns(1, Run::status).extracting(Run::err).asString()
                 .contains("refused: account_not_found");

@@ -10,19 +10,27 @@ import org.payledger.client.model.Problem;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
+import org.payledger.tools.lookup.Views;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** What every command that moves money shares: its key and metadata, and how its outcome is reported. */
-final class Keyed {
+/** What every command that moves money shares: its key, and how its outcome is reported. */
+abstract class KeyedCommand implements Runnable {
     @Mixin
     private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
 
     @Option(names = "--key", paramLabel = "KEY", description = "The idempotency key. The same command with the same key moves nothing again. Default: new")
     private @Nullable String key;
 
+    final Views views() {
+        return new Views(output);
+    }
+
     /** Sends a write and returns what it made. */
-    <T> T send(Output output, BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
+    final <T> T send(BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
         LedgerClient client = cluster.client();
         String used = key != null ? key : UUID.randomUUID().toString();
         if (key == null) {
