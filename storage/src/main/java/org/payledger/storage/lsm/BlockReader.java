@@ -1,13 +1,20 @@
 package org.payledger.storage.lsm;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Reads, checks and decompresses a run's blocks. It keeps the last one, and reads ahead when they come in order. */
 final class BlockReader {
     private static final int MAX_READ_AHEAD_BYTES = 1 << 17;
     /** The most that Zstandard can shrink anything. */
     private static final long MAX_COMPRESSION = 1 << 15;
+
+    /** Making a context costs more than a small block does. There are only as many as were ever in use at once. */
+    private static final Queue<ZstdDecompressCtx> CONTEXTS = new ConcurrentLinkedQueue<>();
 
     /** The loaded block's rows lie between {@link #start} and {@link #end}. */
     byte[] rows = Bytes.NONE;
@@ -76,15 +83,18 @@ final class BlockReader {
     }
 
     private void inflate(int block) {
+        ZstdDecompressCtx context = Objects.requireNonNullElseGet(CONTEXTS.poll(), ZstdDecompressCtx::new);
         try {
             long length = Zstd.getFrameContentSize(buffer, start, end - start);
             if (length <= 0 || length > Math.min(Integer.MAX_VALUE, (end - start) * MAX_COMPRESSION)) {
                 throw run.file.damaged("block " + block + " claims " + length + " bytes");
             }
             inflated = Bytes.atLeast(inflated, (int) length);
-            end = (int) Zstd.decompressByteArray(inflated, 0, (int) length, buffer, start, end - start);
+            end = context.decompressByteArray(inflated, 0, (int) length, buffer, start, end - start);
         } catch (ZstdException e) {
             throw run.file.damaged("block " + block + " does not decompress: " + e.getMessage());
+        } finally {
+            CONTEXTS.add(context);
         }
         rows = inflated;
         start = 0;
