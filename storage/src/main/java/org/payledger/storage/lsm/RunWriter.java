@@ -59,7 +59,7 @@ final class RunWriter implements AutoCloseable {
         out = new BufferedOutputStream(file, BUFFER_BYTES);
         filterBits = arena.allocate(shape.filterBytes(maxRows), BloomFilter.LINE_BYTES);
         filter = new BloomFilter(filterBits, shape.denseFilter());
-        compressor = shape.compressed() ? new ZstdCompressCtx().setLevel(1) : null;
+        compressor = shape.compressed(maxRows) ? new ZstdCompressCtx().setLevel(1) : null;
     }
 
     /** Rows come in ascending key order. */
@@ -140,7 +140,7 @@ final class RunWriter implements AutoCloseable {
         long indexBytes = index.writeTo(summary);
         out.flush();
         file.getFD().sync();
-        return new RunInfo(shape.name(), name, rows, index.blocks(), shape.compressed(), written, filterBits.byteSize(),
+        return new RunInfo(shape.name(), name, rows, index.blocks(), compressor != null, written, filterBits.byteSize(),
                 shape.denseFilter(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
                 Bytes.prefix(lastKey, 0, lastKeyLength), newestMicros);
     }

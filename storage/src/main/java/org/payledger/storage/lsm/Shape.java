@@ -12,6 +12,7 @@ record Shape(String name, Use use, boolean expires) {
             Stream.of(new Shape("JOURNAL", Use.LOG, false))).toList();
     static final int JOURNAL = ALL.size() - 1;
 
+    private static final long UNCOMPRESSED_ROWS = 2 << 20;
     private static final long FILTERED_RECENT_ROWS = 4 << 20;
 
     /** Merges take at least {@code fanIn} runs, and leave out those of {@code settledBytes} or more. */
@@ -57,8 +58,9 @@ record Shape(String name, Use use, boolean expires) {
         return use.blockBytes;
     }
 
-    boolean compressed() {
-        return use == Use.LOG;
+    /** Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression. */
+    boolean compressed(long rows) {
+ return use == Use.LOG || (use == Use.REWRITTEN && rows > UNCOMPRESSED_ROWS);
     }
 
     long filterBytes(long rows) {
