@@ -4,10 +4,11 @@ package org.payledger.storage.lsm;
 record Retention(long nowMicros, long expiredBeforeMicros) {
     static final Retention UNKNOWN = new Retention(0, 0);
 
-    private static final int BUCKETS = 31;
+    /** Each bucket costs every new key a cache miss in its filter. Fewer would keep expired keys for too long. */
+    private static final int BUCKETS = 8;
     private static final long SECOND_MICROS = 1_000_000;
 
-    /** The width of a time bucket: about a day, at the default retention. */
+    /** The width of a time bucket: four days, at the default retention. */
     long bucketMicros() {
         if (expiredBeforeMicros == 0) return Long.MAX_VALUE;
         double seconds = ((double) nowMicros - expiredBeforeMicros) / BUCKETS / SECOND_MICROS;

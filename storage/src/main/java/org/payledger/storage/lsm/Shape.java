@@ -18,7 +18,7 @@ record Shape(String name, Use use, boolean expires) {
     /** Merges take at least {@code fanIn} runs, and leave out those of {@code settledBytes} or more. */
     enum Use {
         /** Random keys that are nearly always absent. Only a strong filter keeps a month of runs off the disk. */
-        RANDOM(4096, 26, 6, 1L << 30),
+        RANDOM(4096, 26, 6, 2L << 30),
         /** Keys that start with a time, so that a run's range of keys does a filter's work. */
         TIMED(4096, 0, 16, 32L << 20),
         /** Mostly recent keys, so only the small, young runs have filters. */
@@ -60,7 +60,7 @@ record Shape(String name, Use use, boolean expires) {
 
     /** Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression. */
     boolean compressed(long rows) {
- return use == Use.LOG || (use == Use.REWRITTEN && rows > UNCOMPRESSED_ROWS);
+        return use == Use.LOG || (use == Use.REWRITTEN && rows > UNCOMPRESSED_ROWS);
     }
 
     long filterBytes(long rows) {

@@ -19,7 +19,7 @@ import org.payledger.storage.files.Disk;
 class ExpiryTest {
     private static final long HOUR = TimeUnit.MICROSECONDS.convert(Duration.ofHours(1));
     private static final long START = 500_000 * HOUR;
-    private static final int HORIZON_HOURS = 31 * 24;
+    private static final int HORIZON_HOURS = 32 * 24;
 
     @TempDir
     Path root;
@@ -50,13 +50,14 @@ class ExpiryTest {
             advanceTo(store, lastHour);
             for (int hour = 0; hour <= lastHour; hour += 6) {
                 if (hour >= lastHour - HORIZON_HOURS) assertThat(holds(store, hour)).as("hour %d", hour).isTrue();
-                if (hour < lastHour - HORIZON_HOURS - 24) assertThat(holds(store, hour)).as("hour %d", hour).isFalse();
+                if (hour < lastHour - HORIZON_HOURS - 4 * 24)
+                    assertThat(holds(store, hour)).as("hour %d", hour).isFalse();
             }
             assertThat(store.get(Table.ACCOUNTS, key(0))).isEqualTo(key(0));
             store.checkpoint(lastHour + 1, root.resolve("last")).join();
         }
-        assertThat(Disk.list(root.resolve("last"))).as("a run for each day, the account and the manifest")
-                .hasSizeBetween(33, 37);
+        assertThat(Disk.list(root.resolve("last"))).as("a run for each four days, a few young ones, and two others")
+                .hasSizeBetween(10, 17);
     }
 
     @Test
