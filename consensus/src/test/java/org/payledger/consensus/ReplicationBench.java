@@ -32,8 +32,8 @@ import org.payledger.net.NettyNetwork;
  */
 class ReplicationBench {
     private static final List<Integer> NODES = List.of(1, 2, 3);
-    private static final int GROUPS = Integer.getInteger("groups", 6);
-    private static final Duration STEP = Duration.ofSeconds(Integer.getInteger("seconds", 4));
+    private static final int GROUPS = Integer.getInteger("bench.groups", 6);
+    private static final Duration STEP = Duration.ofSeconds(Integer.getInteger("bench.seconds", 4));
 
     @TempDir
     Path root;

@@ -2,6 +2,7 @@ package org.payledger.consensus.jraft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -26,6 +27,7 @@ final class Inbox {
     private final EngineParts parts;
     private final ImpatientNode node;
     private final Outbox outbox;
+    private final LeaderWatch watch;
     private final CheckpointAdapter checkpoints;
     private final LongSupplier appliedIndex;
     private final String self;
@@ -33,11 +35,12 @@ final class Inbox {
     private final AtomicLong leaderCommitIndex = new AtomicLong();
     private volatile boolean closed;
 
-    Inbox(EngineParts parts, ImpatientNode node, Outbox outbox, CheckpointAdapter checkpoints,
+    Inbox(EngineParts parts, ImpatientNode node, Outbox outbox, LeaderWatch watch, CheckpointAdapter checkpoints,
             LongSupplier appliedIndex) {
         this.parts = parts;
         this.node = node;
         this.outbox = outbox;
+        this.watch = watch;
         this.checkpoints = checkpoints;
         this.appliedIndex = appliedIndex;
         self = Peers.peer(parts.log().self()).toString();
@@ -59,6 +62,10 @@ final class Inbox {
             responder.refuse(e.getMessage() + "");
             return;
         }
+        if (request instanceof PingRequest) {
+            responder.reply(new byte[0]);
+            return;
+        }
         String objection = objection(fromNode, request);
         if (objection != null) {
             responder.refuse(objection);
@@ -67,6 +74,7 @@ final class Inbox {
         Answer answer = new Answer(responder);
         switch (request) {
             case AppendEntriesRequest append -> {
+                watch.heardFrom(fromNode, append.getTerm());
                 leaderCommitIndex.accumulateAndGet(append.getCommittedIndex(), Math::max);
                 Runnable task = () -> handle(answer, () -> node.handleAppendEntriesRequest(append, answer));
                 boolean routine = append.getTerm() == parts.log().vote().term() && isIdle();

@@ -58,7 +58,7 @@ public final class JRaftEngine implements Engine {
     /** Starts the engine, whose state machine must already hold the latest checkpoint. */
     public JRaftEngine(EngineParts parts) {
         this.parts = parts;
-        var patience = new Patience(parts.electionTimeout());
+        var patience = new Patience(parts.electionTimeout(), peer -> Outbox.isGone(parts, peer));
         var outbox = new Outbox(parts, patience);
         log = new LogAdapter(parts.log(), parts.host());
         checkpoints = new CheckpointAdapter(parts);
@@ -73,7 +73,7 @@ public final class JRaftEngine implements Engine {
         NodeManager.getInstance().addAddress(self.getEndpoint());
         ImpatientNode starting = new ImpatientNode(name, self);
         node = starting;
-        inbox = new Inbox(parts, starting, outbox, checkpoints,
+        inbox = new Inbox(parts, starting, outbox, patience.watch, checkpoints,
                 () -> Math.max(callbacks.appliedIndex(), appliedIndex.get()));
         readIndex = ReadIndexRequest.newBuilder().setGroupId(name).setServerId(self.toString()).build();
         if (!ScopedValue.where(TimerFactory.PATIENCE, patience).where(RpcFactory.OUTBOX, outbox)

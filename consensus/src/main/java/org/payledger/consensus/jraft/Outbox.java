@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.engine.EngineParts;
+import org.payledger.net.CallFailed;
+import org.payledger.net.CallFailed.Reason;
 import org.payledger.net.Lane;
 import org.payledger.net.Service;
 
@@ -38,6 +41,14 @@ final class Outbox implements RpcClient {
     Outbox(EngineParts parts, Patience patience) {
         this.parts = parts;
         this.patience = patience;
+    }
+
+    /** Says whether a node refuses connections or has no running replica. Silence is no answer, and gives false. */
+    static CompletableFuture<Boolean> isGone(EngineParts parts, int node) {
+        byte[] ping = Wire.request(parts.group(), PingRequest.newBuilder().setSendTimestamp(0).build());
+        return parts.network().call(node, Service.RAFT, Lane.CONTROL, ping, parts.electionTimeout().toMillis())
+                .handle((_, failure) -> failure instanceof CallFailed failed
+                        && (failed.reason() == Reason.UNREACHABLE || failed.reason() == Reason.REFUSED));
     }
 
     /** Whether this replica asked for votes so lately that the answers may still be on their way. */

@@ -1,26 +1,31 @@
 package org.payledger.consensus.jraft;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 
 /** How long one replica waits for each thing, all derived from the election timeout. */
 final class Patience {
     static final int HEARTBEATS_PER_TIMEOUT = 5;
     private static final long SLOW_VOTE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    final LeaderWatch watch;
     private final int baseMillis;
     private volatile int voteMillis;
     private volatile long votedAtNanos;
 
-    Patience(Duration electionTimeout) {
+    Patience(Duration electionTimeout, IntFunction<CompletableFuture<Boolean>> isGone) {
         baseMillis = Math.toIntExact(electionTimeout.toMillis());
+        watch = new LeaderWatch(baseMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), isGone);
     }
 
     /** Notes how long a vote took to reach the disk. An election takes three such writes, one after another. */
     void votingTook(long nanos) {
         voteMillis = (int) TimeUnit.NANOSECONDS.toMillis(nanos);
         votedAtNanos = System.nanoTime();
+        watch.forgetLeader();
     }
 
     int baseMillis() {
@@ -29,7 +34,7 @@ final class Patience {
 
     /** How long a leader may be silent. */
     int silenceMillis() {
-        return baseMillis + slowDiskMillis();
+        return watch.silenceMillis() + slowDiskMillis();
     }
 
     /** When to look again at how long the leader has been silent. */
@@ -47,7 +52,7 @@ final class Patience {
      * use no lease, so this can be long enough that a pause of its own does not depose it.
      */
     int solitudeMillis() {
-        return 4 * baseMillis + slowDiskMillis();
+        return 5 * baseMillis + slowDiskMillis();
     }
 
     private int slowDiskMillis() {

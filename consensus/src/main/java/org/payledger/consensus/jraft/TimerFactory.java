@@ -22,12 +22,13 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
     @Override
     public Timer getElectionTimer(boolean shared, String name) {
         Patience patience = PATIENCE.get();
-        return new Paced(super.getElectionTimer(true, name), patience::nextLookMillis, patience.baseMillis() / 2);
+        return new Paced(super.getElectionTimer(true, name), patience::nextLookMillis, patience.watch::look,
+                patience.baseMillis() / 2);
     }
 
     @Override
     public Timer getVoteTimer(boolean shared, String name) {
-        return new Paced(super.getVoteTimer(true, name), PATIENCE.get()::ballotMillis, Integer.MAX_VALUE);
+        return new Paced(super.getVoteTimer(true, name), PATIENCE.get()::ballotMillis, () -> {}, Integer.MAX_VALUE);
     }
 
     @Override
@@ -51,7 +52,8 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
      * @param stallMillis a task that is this late waits as long again, since the silence that it would see is this
      *        process's own: the heartbeats are waiting in its sockets
      */
-    private record Paced(Timer timer, LongSupplier delayMillis, long stallMillis) implements Timer {
+    private record Paced(Timer timer, LongSupplier delayMillis, Runnable beforeTask,
+            long stallMillis) implements Timer {
         @Override
         public Timeout newTimeout(TimerTask task, long ignored, TimeUnit unit) {
             long delay = delayMillis.getAsLong();
@@ -60,6 +62,7 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
                 if (System.nanoTime() - stalledAt > 0) {
                     timer.newTimeout(task, stallMillis, TimeUnit.MILLISECONDS);
                 } else {
+                    beforeTask.run();
                     task.run(timeout);
                 }
             }, delay, TimeUnit.MILLISECONDS);

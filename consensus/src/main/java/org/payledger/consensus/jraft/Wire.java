@@ -20,7 +20,8 @@ final class Wire {
             RpcRequests.RequestVoteResponse.getDefaultInstance(), RpcRequests.TimeoutNowRequest.getDefaultInstance(),
             RpcRequests.TimeoutNowResponse.getDefaultInstance(),
             RpcRequests.InstallSnapshotRequest.getDefaultInstance(),
-            RpcRequests.InstallSnapshotResponse.getDefaultInstance(), RpcRequests.ErrorResponse.getDefaultInstance());
+            RpcRequests.InstallSnapshotResponse.getDefaultInstance(), RpcRequests.ErrorResponse.getDefaultInstance(),
+            RpcRequests.PingRequest.getDefaultInstance());
     private static final List<Class<?>> TYPES = KINDS.stream().<Class<?>>map(Message::getClass).toList();
 
     private Wire() {}

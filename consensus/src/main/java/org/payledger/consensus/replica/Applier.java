@@ -69,6 +69,7 @@ final class Applier<A> implements EngineHost {
     private final ConcurrentHashMap<Proposal, Pending> inFlight = new ConcurrentHashMap<>();
     private final AtomicLong bytesInFlight = new AtomicLong();
     private final CompletableFuture<Halt> halt = new CompletableFuture<>();
+    private final AtomicLong applyingNanos = new AtomicLong();
     private volatile long appliedIndex = -1;
 
     Applier(StateMachine<A> machine, Runnable wake) {
@@ -78,6 +79,11 @@ final class Applier<A> implements EngineHost {
 
     long appliedIndex() {
         return appliedIndex;
+    }
+
+    /** How long the state machine has spent on entries, which is about what it would take to replay them. */
+    long applyingNanos() {
+        return applyingNanos.get();
     }
 
     /** The first failure, if there has been one. */
@@ -139,6 +145,7 @@ final class Applier<A> implements EngineHost {
         call(() -> {
             if (index <= appliedIndex) throw new IllegalStateException(index + " was applied after " + appliedIndex);
             Pending pending = proposal == null ? null : take(proposal);
+            long start = System.nanoTime();
             try {
                 machine.apply(index, entry, pending == null ? null : pending.attachment);
             } catch (Throwable e) {
@@ -146,6 +153,7 @@ final class Applier<A> implements EngineHost {
                 if (pending != null) pending.passengers.arrive(false);
                 return;
             }
+            applyingNanos.addAndGet(System.nanoTime() - start);
             appliedIndex = index;
             if (pending != null) pending.passengers.arrive(true);
             advanced.signalAll();

@@ -63,7 +63,7 @@ final class Run<A> implements AutoCloseable {
         admissions = new Admissions(setting.group(), engine, holdings, setting.neighbours());
         reads = new Reads(engine, applier, setting.workers(), true);
         localReads = new Reads(engine, applier, setting.workers(), false);
-        upkeep = new Upkeep(holdings, engine, setting.options().checkpointLogBytes());
+        upkeep = new Upkeep(holdings, engine, applier, setting.options().checkpointLogBytes());
         watchdog = new Watchdog(setting.options().electionTimeout());
     }
 
