@@ -16,8 +16,8 @@ import org.payledger.tools.reconcile.Difference.Finding;
  * Compares one payment's rows with its history. Times are in microseconds.
  *
  * <p>A part passes through up to three stages: nothing moved, money moved, money came back. The ledger hears of each
- * after the processor has booked it. So what it learned after the period may still be in this report, and what it
- * learned within {@code lateness} of the start may have been in the one before.
+ * after the processor has booked it. So what it learned within {@code lateness} after the period's end may still be in
+ * this report, and what it learned as soon after the start may have been in the one before.
  */
 record Judge(long from, long to, long lateness) {
     private static final int MOVED = 1;
@@ -109,7 +109,7 @@ record Judge(long from, long to, long lateness) {
     private boolean explains(Made made, Story story, long net) {
         int latestStart = made.time() >= from ? 0 : story.stageBefore(from + lateness);
         for (int start = story.stageBefore(from); start <= latestStart; start++) {
-            for (int end = Math.max(start, story.stageBefore(to)); end <= story.stageBefore(Long.MAX_VALUE); end++) {
+            for (int end = Math.max(start, story.stageBefore(to)); end <= story.stageBefore(to + lateness); end++) {
                 if (story.netBetween(start, end) == net) return true;
             }
         }

@@ -68,6 +68,7 @@ class JudgeTest {
     void theEdgesOfThePeriodAllowForLateNews() {
         assertThat(judge(NEW, collected(205), charge(1000))).isEmpty();
         assertThat(judge(NEW, collected(205))).isEmpty();
+        assertThat(judge(NEW, collected(210), charge(1000))).isEqualTo("charge differs");
         assertThat(judge(OLD, collected(2), refunded(150), refundFailed(300), refund(-300))).isEmpty();
         assertThat(judge(OLD, collected(2), refunded(50), refundFailed(150), refund(300))).isEmpty();
         assertThat(judge(OLD, collected(2), refunded(50), refundFailed(150))).isEqualTo("refund missing in report");
