@@ -11,7 +11,7 @@ final class Amounts {
     private static final Pattern EITHER_MARK = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern WITH_POINT = number("\\.", ",");
     private static final Pattern WITH_COMMA = number(",", "\\.");
-    private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?[\\d.,]+[eE][-+]?\\d+");
+    private static final Pattern SCIENTIFIC = Pattern.compile("[-+]?\\d+([.,]\\d+)?[eE][-+]?\\d{1,2}");
     private static final int MAX_LENGTH = 64;
 
     private Amounts() {}
@@ -47,13 +47,16 @@ final class Amounts {
         }
         if (WITH_POINT.matcher(text).matches()) return scaled(text, '.', decimals);
         if (WITH_COMMA.matcher(text).matches()) return scaled(text, ',', decimals);
-        throw new NumberFormatException(SCIENTIFIC.matcher(text).matches()
-                ? "is in scientific notation, in which spreadsheets drop digits; format the column as a number"
-                : "is not a number");
+        if (!SCIENTIFIC.matcher(text).matches()) throw new NumberFormatException("is not a number");
+        String plain = text.replace(',', '.');
+        if (new BigDecimal(plain).scale() >= decimals) return scaled(plain, '.', decimals);
+        throw new NumberFormatException(
+                "is in scientific notation, and may have lost digits; format the column as a number");
     }
 
     private static String bare(String cell) {
         String text = DECORATION.matcher(cell).replaceAll("").replace('\u2212', '-');
+        if (text.endsWith("-")) return "-" + text.substring(0, text.length() - 1);
         return text.startsWith("(") && text.endsWith(")") ? "-" + text.substring(1, text.length() - 1) : text;
     }
 

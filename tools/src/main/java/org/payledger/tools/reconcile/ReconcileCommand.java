@@ -71,7 +71,7 @@ public final class ReconcileCommand implements Callable<Integer> {
         try (var report = new Report(file);
                 var keys = new PaymentKeys(
                         LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)));
-                var progress = new Progress(output.err(), "rows and transactions")) {
+                var progress = new Progress(output.err(), "rows, transactions and payments")) {
             var run = new Reconciliation(cluster.client(), from, to, Duration.ofSeconds(latenessSeconds), this::add,
                     progress);
             run.run(report, keys);

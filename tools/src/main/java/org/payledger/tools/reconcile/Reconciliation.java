@@ -128,6 +128,7 @@ final class Reconciliation {
 
     /** The feed of a period lacks what came before and after it, so doubtful payments are judged on their timeline. */
     private void judge(List<Clue> clues) {
+        progress.add(1);
         Judge.Verdict verdict = judge.judge(clues);
         if (wholeLedger || (verdict.differences().isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance))) {
             record(verdict);

@@ -65,11 +65,12 @@ final class Report implements AutoCloseable {
             String name = csv.text(category).toLowerCase(Locale.ROOT).replace(' ', '_');
             Part part = PARTS.get(name);
             if (part != null) return line(part);
-            if (name.isEmpty() && !csv.text(currency).isEmpty()
-                    && !(csv.text(payment).isEmpty() && csv.text(key).isEmpty())) {
+            if (name.isEmpty()) {
+                // Totals and notes that someone added have no category, and no payment either.
+                if (csv.text(currency).isEmpty() || (csv.text(payment).isEmpty() && csv.text(key).isEmpty())) continue;
                 throw csv.problem("the row names a payment but has no category");
             }
-            skipped.merge(name.isEmpty() ? "no category" : name, 1L, Long::sum);
+            skipped.merge(name, 1L, Long::sum);
             if (skipped.size() > MAX_CATEGORIES) throw csv.problem("the category column does not hold categories");
         }
         return null;

@@ -34,7 +34,8 @@ class SpreadsheetCsvTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"row_id,amount\na,1234.00\nb,-0.5", "\ufeffGross;Row ID\r\n1.234;a\r\n;\r\n-0,50;b\r\n",
+    @ValueSource(strings = {"row_id,amount\na,1.23400E+03\nb,0.50-", "row_id,amount\na,1234.00\nb,-0.5",
+            "\ufeffGross;Row ID\r\n1.234;a\r\n;\r\n-0,50;b\r\n",
             "Report, May\n\nrow_id\tamount\t\na\t1 234\t\nb\t(0.50)\t\n", "sep=|\nrow_id|amount\na|$1,234.00\nb|-.5",
             "\"row_id\", \"amount\"\r a , \"1,234\"\rb,'-0.500\r"})
     void readsTheSameTableHoweverItWasSaved(String text) throws IOException {

@@ -42,7 +42,7 @@ class ReportTest {
                 txn_5,,usd,-2.00,0.00,-2.00,fee,,,,,,
                 Total,,,-490.74,,,,,,,,,
                 """)).containsExactly("pay_1 CHARGE 1999 USD", "order 7 REFUNDre_1 -1000 JPY",
-                "pay_2 REFUNDours -1234 KWD", "pay_3 DISPUTEdu_1 -500 ISK", "{fee=1, no category=1}");
+                "pay_2 REFUNDours -1234 KWD", "pay_3 DISPUTEdu_1 -500 ISK", "{fee=1}");
     }
 
     @Test
