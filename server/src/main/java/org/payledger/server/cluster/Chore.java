@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Background work that repeats on a virtual thread, so it may wait for things. After a failure it pauses and goes on. */
+/** Background work that repeats on a thread of its own, so it may wait for things. After a failure it pauses and goes on. */
 public final class Chore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
@@ -23,7 +23,7 @@ public final class Chore implements AutoCloseable {
 
     /** Starts the first round after one period. The purpose is a phrase that can follow "Could not". */
     public Chore(String purpose, Duration period, Round round) {
-        Thread.ofVirtual().name(purpose).start(() -> {
+        Thread.ofPlatform().daemon().name(purpose).start(() -> {
             for (Duration pause = period; isOpenAfter(pause);) {
                 try {
                     round.run();

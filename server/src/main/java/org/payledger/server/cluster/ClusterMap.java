@@ -1,6 +1,7 @@
 package org.payledger.server.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -79,7 +80,11 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     public boolean areSlotsEven() {
-        return moving == null && SlotMove.next(slots, placements.size(), 1).isEmpty();
+        return moving == null && slotsToMove() == 0;
+    }
+
+    public int slotsToMove() {
+        return Arrays.stream(SlotMove.surpluses(slots, placements.size())).filter(surplus -> surplus > 0).sum();
     }
 
     List<Integer> neighboursOf(int node) {

@@ -14,15 +14,21 @@ public record SlotMove(int from, int to, int target) {
         return counts;
     }
 
+    /** How many more slots each shard owns than it would in an even spread. */
+    static int[] surpluses(SlotMap slots, int shards) {
+        int[] surplus = counts(slots, shards);
+        for (int shard = 0; shard < shards; shard++) {
+            surplus[shard] -= (shard + 1) * SlotMap.SLOTS / shards - shard * SlotMap.SLOTS / shards;
+        }
+        return surplus;
+    }
+
     /**
      * The next move of at most {@code limit} slots towards an even spread. Successive moves continue one range, so the
      * map stays short.
      */
     static Optional<SlotMove> next(SlotMap slots, int shards, int limit) {
-        int[] surplus = counts(slots, shards);
-        for (int shard = 0; shard < shards; shard++) {
-            surplus[shard] -= (shard + 1) * SlotMap.SLOTS / shards - shard * SlotMap.SLOTS / shards;
-        }
+        int[] surplus = surpluses(slots, shards);
         return IntStream.range(0, shards).filter(shard -> surplus[shard] < 0).boxed().findFirst().map(target -> {
             SlotMap.Range range = slots.ranges().reversed().stream().filter(owned -> surplus[owned.shard()] > 0)
                     .findFirst().orElseThrow();

@@ -16,6 +16,8 @@ public final class Steward {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
     /** A new leader waits before handing over, since what it knows of its heir may date from before that node left. */
     private static final long TENURE_NANOS = Duration.ofSeconds(2).toNanos();
+    /** The wait doubles up to this while handovers do not last, so a sick node is not made leader again and again. */
+    private static final long MAX_TENURE_NANOS = Duration.ofSeconds(64).toNanos();
 
     /** What the stewards of a node share. */
     public record Context(int self, Maps maps, MapRegister register, Gossip gossip, Duration rebuildAfter) {}
@@ -24,6 +26,8 @@ public final class Steward {
     private final int shard;
     private final Replica<?> replica;
     private long followedNanos = System.nanoTime();
+    private long handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
+    private long tenureNanos = TENURE_NANOS;
 
     public Steward(Context node, int shard, Replica<?> replica) {
         this.node = node;
@@ -41,9 +45,7 @@ public final class Steward {
         Optional<Step> likely = next(node.maps().current());
         if (likely.isEmpty()) return;
         if (likely.get() instanceof Step.HandOver(int heir)) {
-            if (System.nanoTime() - followedNanos < TENURE_NANOS) return;
-            followedNanos = System.nanoTime();
-            replica.transferLeadership(heir).join();
+            handOver(heir);
             return;
         }
         // Membership changes only by the latest map, and only on a leader whose view of the voters is current.
@@ -62,6 +64,16 @@ public final class Steward {
         return heirs.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : replica.transferLeadership(heirs.get(shard / status.members().size() % heirs.size()));
+    }
+
+    private void handOver(int heir) {
+        long now = System.nanoTime();
+        if (now - handedNanos >= 2 * MAX_TENURE_NANOS) tenureNanos = TENURE_NANOS;
+        if (now - followedNanos < tenureNanos) return;
+        followedNanos = now;
+        handedNanos = now;
+        tenureNanos = Math.min(2 * tenureNanos, MAX_TENURE_NANOS);
+        replica.transferLeadership(heir).join();
     }
 
     private Optional<Step> next(ClusterMap map) {

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Optional settings. Each method gives a setting or its default, which follows the JVM's cores and heap. */
 public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThreads, @Nullable Integer peerThreads,
         @Nullable Integer electionTimeoutMs, @Nullable Integer checkpointLogMb, @Nullable Integer rebuildAfterSeconds,
-        @Nullable String witnessDirectory) {
-    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null);
+        @Nullable Integer stopDelaySeconds, @Nullable String witnessDirectory) {
+    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     public Tuning {
@@ -19,6 +19,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
         atLeast("election_timeout_ms", electionTimeoutMs, 50);
         atLeast("checkpoint_log_mb", checkpointLogMb, 1);
         atLeast("rebuild_after_seconds", rebuildAfterSeconds, 1);
+        atLeast("stop_delay_seconds", stopDelaySeconds, 0);
     }
 
     public long storeMemoryBytes() {
@@ -45,6 +46,11 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
     /** Long enough for a reboot, so that one does not start a copy of the node's data. */
     public Duration rebuildAfter() {
         return Duration.ofSeconds(requireNonNullElse(rebuildAfterSeconds, 600));
+    }
+
+    /** How long a stopping node goes on serving with its health at 503, for a load balancer to notice. */
+    public Duration stopDelay() {
+        return Duration.ofSeconds(requireNonNullElse(stopDelaySeconds, 0));
     }
 
     private static void atLeast(String name, @Nullable Integer value, int least) {

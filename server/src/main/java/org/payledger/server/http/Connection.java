@@ -36,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange receiving;
     private @Nullable Problem turnedAway;
     private boolean lastRequestSeen;
+    private boolean closing;
     private boolean sendScheduled;
     private long unreadBytes;
     private long activeNanos = System.nanoTime();
@@ -65,6 +66,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void closeAfterNext() {
+        closing = true;
+    }
+
     void closeIfStalled(long nowNanos) {
         boolean stalled = receiving == null
                 ? nowNanos - activeNanos > limits.idleTimeout().toNanos()
@@ -85,6 +90,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void begin(HttpRequest head) {
         activeNanos = System.nanoTime();
         Exchange exchange = new Exchange(head, router.unmatched(), activeNanos);
+        if (closing) exchange.keepAlive = false;
         unanswered.add(exchange);
         receiving = exchange;
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);

@@ -40,6 +40,7 @@ public final class HttpServer implements AutoCloseable {
     public record Listener(InetSocketAddress address, EventLoopGroup acceptor, EventLoopGroup workers,
             Class<? extends ServerSocketChannel> channelType, @Nullable SslContext tls, Limits limits) {}
 
+    private static final int LINGER_MILLIS = 500;
     private static final int DRAIN_SECONDS = 5;
     private static final int BACKLOG = 4096;
 
@@ -91,6 +92,9 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         sweeper.cancel(false);
         socket.close().awaitUninterruptibly();
+        // Closing a connection between two requests could cut the second off, so the next answer closes it.
+        onEachConnection(Connection::closeAfterNext);
+        connections.newCloseFuture().awaitUninterruptibly(LINGER_MILLIS);
         onEachConnection(Connection::drain);
         connections.newCloseFuture().awaitUninterruptibly(DRAIN_SECONDS, TimeUnit.SECONDS);
         connections.close().awaitUninterruptibly(DRAIN_SECONDS, TimeUnit.SECONDS);

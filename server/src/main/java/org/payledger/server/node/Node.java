@@ -148,6 +148,7 @@ public final class Node implements AutoCloseable {
                 config.webhookSecrets(),
                 directory.apiKeys()), routes));
         gossip.start(thread, this::fitToLead, census);
+        started.push(() -> Thread.sleep(tuning.stopDelay()));
         started.push(() -> await(caretaker.resign(), HAND_OVER_MILLIS));
         LOG.info("Node {} of payledger {} listens on {}", config.node(), VERSION, config.httpListen());
     }

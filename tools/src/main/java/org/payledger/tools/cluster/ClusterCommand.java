@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "cluster", description = "Add, drain and replace nodes, and add shards, while the cluster serves.")
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
+    private static final int POLLS_PER_LINE = 20;
 
     @Spec
     private CommandSpec spec;
@@ -109,6 +110,9 @@ public final class ClusterCommand {
             identities.add(tls ? directory.identityOf(site.http().host(), certificates) : null);
         }
         LedgerClient client = cluster.client();
+        if (!parse(client.get("/v1/cluster")).cluster().equals(Maps.load(directory.model()).current().cluster())) {
+            throw new CommandFailure(directory.model().root() + " belongs to another cluster");
+        }
         for (int i = 0; i < sites.size(); i++) {
             Site site = sites.get(i);
             Map<String, Object> body = new HashMap<>(
@@ -124,16 +128,27 @@ public final class ClusterCommand {
         say("Replicas move once a node has started. `payledger cluster wait` waits for that.");
     }
 
-    private static void await(ClusterOptions cluster, LedgerClient client, Predicate<ClusterMap> done)
+    private void await(ClusterOptions cluster, LedgerClient client, Predicate<ClusterMap> done)
             throws IOException, InterruptedException {
         ClusterMap map = parse(client.get("/v1/cluster"));
-        while (!done.test(map)) {
+        for (int poll = 1; !done.test(map); poll++) {
+            if (poll % POLLS_PER_LINE == 0)
+                spec.commandLine().getErr().printf("Waiting: %s%n", outstanding(map)).flush();
             Thread.sleep(POLL_MILLIS);
             map = parse(client.get("/v1/cluster"));
         }
         var directory = new ClusterDirectory(cluster.directory());
         if (directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))
             directory.publishUrls(map);
+    }
+
+    private static String outstanding(ClusterMap map) {
+        List<Integer> absent = map.members().stream().filter(node -> node.state() == Member.State.JOINING)
+                .map(Member::id).toList();
+        return (absent.isEmpty() ? "" : "the nodes " + absent + " have not started; ")
+                + map.placements().stream().filter(shard -> !shard.isSettled()).count() + " shards and "
+                + map.slotsToMove()
+                + " slots have yet to move";
     }
 
     private static ClusterMap parse(JsonNode map) {

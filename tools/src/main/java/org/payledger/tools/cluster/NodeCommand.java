@@ -1,6 +1,7 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.payledger.server.config.NodeDirectory;
@@ -23,9 +24,13 @@ public final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LoggerFactory.getLogger(Node.class).error("Thread {} failed", thread.getName(),
                         failure));
+        var directory = new NodeDirectory(dir);
         try {
-            Node node = new Node(new NodeDirectory(dir));
+            Node node = new Node(directory);
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        } catch (BindException e) {
+            throw new CommandFailure(
+                    "cannot listen for clients on " + directory.readConfig().httpListen() + ": " + e.getMessage());
         } catch (UnknownFormat e) {
             throw new CommandFailure(String.valueOf(e.getMessage()));
         }
