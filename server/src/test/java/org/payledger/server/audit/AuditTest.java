@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
@@ -48,6 +49,7 @@ import org.payledger.storage.StoreView;
 @Timeout(60)
 class AuditTest {
     private static final int CUSTOMERS = 12;
+    private static final int ROUNDS = Integer.getInteger("audit.rounds", 200);
     private static final Metadata NONE = Metadata.NONE;
 
     private final Random random = new Random(1);
@@ -159,18 +161,30 @@ class AuditTest {
     }
 
     @Test
-    void aCorrectLedgerHasNoFindingsEvenWhileItChanges() {
+    void aCorrectLedgerHasNoFindingsWhileSlotsMoveAndSubAccountsRetire() {
         List<Watch> watches = IntStream.range(0, Rig.SHARDS).mapToObj(shard -> watch(0, shard)).toList();
-        CompletableFuture<Void> trading = CompletableFuture.runAsync(() -> trade(150));
+        CompletableFuture<Void> trading = CompletableFuture.runAsync(() -> {
+            for (int i = 0; i < ROUNDS; i++) {
+                trade(1);
+                if (random.nextInt(3) == 0) rig.ledger.skip(Duration.ofHours(1));
+                for (int turns = random.nextInt(5); turns > 0; turns--) {
+                    rig.tidy();
+                    rig.call(Gateway::snapshot);
+                }
+                int slot = SlotMap.slotOf(random.nextBoolean() ? "m" : "c" + random.nextInt(CUSTOMERS));
+                if (random.nextInt(3) == 0) rig.moveSlots(slot, slot + 1, random.nextInt(Rig.SHARDS));
+            }
+        });
         for (boolean last = false; !last;) {
             last = trading.isDone();
             watches.forEach(watch -> round(watch, 0));
-            assertThat(verify()).isEmpty();
+            assertThat(rig.verify().findings()).isEmpty();
         }
         trading.join();
+        assertThat(verify()).isEmpty();
         watches.forEach(Watch::close);
         assertThat(watches).allSatisfy(watch -> assertThat(watch.allFindings()).isEmpty());
-        assertThat(count("records")).isGreaterThan(150 * 12);
+        assertThat(count("records")).isGreaterThan(ROUNDS * 12);
         assertThat(rig.verify().keys()).isEqualTo(keys);
     }
 

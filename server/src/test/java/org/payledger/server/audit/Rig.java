@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -99,7 +100,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public Optional<SlotMap> settledSlots() {
-            return Optional.of(SLOTS);
+            return settled;
         }
 
         @Override
@@ -157,10 +158,12 @@ final class Rig implements AutoCloseable {
 
     final List<Node> nodes = List.of(new Node(0), new Node(1));
     final MemoryLedger ledger;
+    private volatile Optional<SlotMap> settled = Optional.of(SLOTS);
     private final Storage storage = Storage.create(64 << 20);
     private final DefaultEventLoop loop = new DefaultEventLoop();
     private final Gateway gateway;
     private final List<Desk> desks;
+    private final List<Janitor> janitors;
 
     Rig(Path directory) {
         ledger = new MemoryLedger(SHARDS, shard -> nodes.stream().map(node -> {
@@ -168,11 +171,24 @@ final class Rig implements AutoCloseable {
             return node.stores.getLast();
         }).toList());
         gateway = ledger.gateway(loop);
+        janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();
         desks = nodes.stream().map(node -> new Desk(node, node.peers, node::findings)).toList();
     }
 
     <T> T call(Function<Gateway, CompletableFuture<T>> call) {
         return nodes.getFirst().ask(call).join();
+    }
+
+    void moveSlots(int from, int to, int target) {
+        SlotMap before = settled.orElseThrow();
+        settled = Optional.empty();
+        call(caller -> caller.moveSlots(from, to, target));
+        settled = Optional.of(before.assign(from, to, target));
+    }
+
+    /** Gives each shard's janitor a turn. */
+    void tidy() {
+        janitors.forEach(janitor -> loop.execute(janitor::run));
     }
 
     Verification.Report verify() {
