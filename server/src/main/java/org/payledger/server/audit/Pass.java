@@ -16,7 +16,8 @@ import org.payledger.ledger.store.Table;
 /**
  * Checks all of a replica, in steps that each use a new view, so that none is held for long. It reads the journal into
  * a {@link Sketch}; then each step reads the journal's new records and compares some slots' rows. If any slot differs,
- * it reads the journal again, tallying only those slots' accounts, to name the ones that are wrong.
+ * it reads the journal again, tallying only those slots' accounts, to name the ones that are wrong. A {@link Sweep}
+ * of the other tables comes last.
  */
 final class Pass {
     private static final int RECORDS_PER_CLOCK_READING = 1024;
@@ -26,11 +27,14 @@ final class Pass {
     private final Findings findings;
     private final Rights rights;
     private final Sketch sketch = new Sketch();
+    private final Sweep sweep;
     private final JournalReader first;
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);
     private final Tallies tallies = new Tallies();
     private @Nullable JournalReader second;
     private long seenPosition = -1;
+    private boolean balancesChecked;
+    private long newRecords;
     private int nextSlot;
     private long accounts;
 
@@ -38,6 +42,7 @@ final class Pass {
     Pass(Findings findings, Rights rights, Consumer<Recorded> observer) {
         this.findings = findings;
         this.rights = rights;
+        this.sweep = new Sweep(findings);
         this.first = new JournalReader(findings, observer);
     }
 
@@ -55,11 +60,18 @@ final class Pass {
 
     /** Whether something is known to be wrong, and is being looked for. */
     boolean suspicious() {
-        return !suspects.isEmpty();
+        return !suspects.isEmpty() && !balancesChecked;
     }
 
     /** Works until about a deadline, by {@link System#nanoTime}. Returns whether the pass is complete. */
     boolean advance(StoreReader view, long deadlineNanos) {
+        newRecords = seenPosition < 0 ? 0 : view.lastPosition() - seenPosition;
+        seenPosition = view.lastPosition();
+        balancesChecked = balancesChecked || checkBalances(view, deadlineNanos);
+        return balancesChecked && sweep.advance(view, newRecords, deadlineNanos);
+    }
+
+    private boolean checkBalances(StoreReader view, long deadlineNanos) {
         if (second == null) {
             if (!read(first, view, sketch, deadlineNanos)) return false;
             compareSlots(view, deadlineNanos);
@@ -78,9 +90,7 @@ final class Pass {
 
     /** Reads at least as many records as are new since the last step, so that it gains on any rate of writing. */
     private boolean read(JournalReader reader, StoreReader view, Figure.Sink sink, long deadlineNanos) {
-        long least = seenPosition < 0 ? 0 : view.lastPosition() - seenPosition;
-        seenPosition = view.lastPosition();
-        boolean atEnd = reader.readTo(view, reader.position() + least + RECORDS_PER_CLOCK_READING, sink);
+        boolean atEnd = reader.readTo(view, reader.position() + newRecords + RECORDS_PER_CLOCK_READING, sink);
         while (!atEnd && System.nanoTime() - deadlineNanos < 0) {
             atEnd = reader.readTo(view, reader.position() + RECORDS_PER_CLOCK_READING, sink);
         }

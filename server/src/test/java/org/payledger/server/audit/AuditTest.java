@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import static java.math.BigInteger.ONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -241,6 +242,20 @@ class AuditTest {
             watch.compareWith(node.peers, view);
             assertThat(watch.allFindings()).isEmpty();
         }
+    }
+
+    @Test
+    void anAlteredPastBalanceIsNamed() {
+        for (int i = 0; i < 100; i++) {
+            submit(payment("c8"));
+        }
+        synchronized (rig.ledger) {
+            Store store = rig.nodes.get(1).stores.get(homeOf("c8"));
+            List<byte[]> mark = new ArrayList<>();
+            store.scan(Table.MARKS, "c8".getBytes(UTF_8), (key, _) -> !mark.add(key));
+            store.put(Table.MARKS, mark.getFirst(), Codec.of(BigInteger.class).encode(ONE));
+        }
+        assertThat(verify()).containsExactly("1 BALANCE account c8");
     }
 
     @Test

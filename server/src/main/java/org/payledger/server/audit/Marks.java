@@ -1,0 +1,63 @@
+package org.payledger.server.audit;
+
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+
+/** Checks the stored past balances, in key order: each is the one before it plus the entries between the two. */
+final class Marks {
+    private static final Codec<BigInteger> BALANCE = Codec.of(BigInteger.class);
+    /** After the account's id come a zero, a time and a position. */
+    private static final int SUFFIX_BYTES = 1 + 8 + 6;
+
+    private final Findings findings;
+    private String account = "";
+    private long previousPosition;
+    private BigInteger previousBalance = BigInteger.ZERO;
+
+    Marks(Findings findings) {
+        this.findings = findings;
+    }
+
+    void check(StoreReader view, byte[] key, byte[] value) {
+        String owner = new String(key, 0, Math.max(0, key.length - SUFFIX_BYTES), StandardCharsets.UTF_8);
+        if (!owner.equals(account)) {
+            account = owner;
+            previousPosition = 0;
+            previousBalance = BigInteger.ZERO;
+        }
+        long position = RowKeys.positionOf(key);
+        BigInteger expected = previousBalance;
+        long at = position;
+        while (at > previousPosition && at <= view.lastPosition()) {
+            Recorded recorded = JournalReader.recordAt(view, findings.shard(), at);
+            Entry entry = recorded == null ? null : entryOf(recorded);
+            if (entry == null || entry.back() < 0) break;
+            expected = expected.add(BigInteger.valueOf(entry.amount()));
+            at = entry.back() == 0 ? 0 : at - entry.back();
+        }
+        BigInteger stored = AccountRows.decode(BALANCE, account, value, findings);
+        if (at != previousPosition) {
+            findings.addAccount(Finding.Kind.BALANCE, account,
+                    "has a past balance at position " + position + " that its entries do not lead to");
+        } else if (!expected.equals(stored)) {
+            findings.addAccount(Finding.Kind.BALANCE, account,
+                    "has a past balance of " + stored + " at position " + position + ", but its entries give "
+                            + expected);
+        }
+        previousPosition = position;
+        previousBalance = expected;
+    }
+
+    private @Nullable Entry entryOf(Recorded recorded) {
+        for (Entry entry : recorded.entries()) {
+            if (entry.account().equals(account)) return entry;
+        }
+        return null;
+    }
+}

@@ -1,0 +1,50 @@
+package org.payledger.server.audit;
+
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.Queue;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/** Reads every table but the accounts', in steps. That makes the store test its checksums, and checks the marks. */
+final class Sweep {
+    private static final byte[] FIRST = {};
+    /** A mark takes far longer than another row, and there are far fewer. */
+    private static final int ROWS_PER_MARK = 16;
+    private static final int ROWS_PER_CLOCK_READING = 16;
+
+    private final Queue<Table> tables = new ArrayDeque<>(EnumSet.complementOf(EnumSet.of(Table.ACCOUNTS)));
+    private final Marks marks;
+    private byte[] cursor = FIRST;
+    private long rows;
+    private long visits;
+
+    Sweep(Findings findings) {
+        marks = new Marks(findings);
+    }
+
+    /**
+     * Works until about a deadline, by {@link System#nanoTime}, but reads a row for each new record at least, so that
+     * it gains on a growing table. Returns whether every table has been read.
+     */
+    boolean advance(StoreReader view, long newRecords, long deadlineNanos) {
+        long least = rows + newRecords;
+        for (Table table = tables.peek(); table != null; table = tables.peek()) {
+            boolean ofMarks = table == Table.MARKS;
+            byte[] from = cursor;
+            cursor = FIRST;
+            view.scan(table, from, (key, value) -> {
+                rows += ofMarks ? ROWS_PER_MARK : 1;
+                if (rows > least && ++visits % ROWS_PER_CLOCK_READING == 0 && System.nanoTime() - deadlineNanos >= 0) {
+                    cursor = key;
+                    return false;
+                }
+                if (ofMarks) marks.check(view, key, value);
+                return true;
+            });
+            if (cursor.length > 0) return false;
+            tables.remove();
+        }
+        return true;
+    }
+}
