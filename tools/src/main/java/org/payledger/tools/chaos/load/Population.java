@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Pay;
 
 /**
  * The accounts of a run: many rich ones in dollars for the standard mix, and a few in euros that are always close to
@@ -31,6 +32,12 @@ public record Population(int customers, int merchants) {
         for (int i = 0; i < SMALL_MERCHANTS; i++)
             all.add(new OpenAccount("small-m" + i, "merchant", CONTENDED, 0, i % 3 == 0 ? 500 : 0));
         return all;
+    }
+
+    /** A payment of the standard mix, with a log-normal amount. */
+    Pay payment(RandomGenerator random) {
+        long amount = 1 + (long) Math.exp(random.nextGaussian(7.8, 1.1));
+        return new Pay(newId(random), customer(random), merchant(random), amount, amount * 29 / 1000, PLAIN, null);
     }
 
     String customer(RandomGenerator random) {

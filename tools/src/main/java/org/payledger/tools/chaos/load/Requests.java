@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 record Requests(WebhookSigner signer) {
     Request of(Operation operation) {
         return switch (operation) {
-            case Keyed keyed -> Request.keyed(path(keyed), keyed.key(), JSON.writeValueAsBytes(body(keyed)));
+            case Keyed keyed -> keyed(keyed);
             case OpenAccount open -> Request.post(path(open), JSON.writeValueAsBytes(body(open)));
             case Notify notify -> signed(notify);
             case Operation.ReadAccount read ->
@@ -41,6 +41,10 @@ record Requests(WebhookSigner signer) {
             case Operation.TakeSnapshot _ -> Request.post("/v1/snapshots", new byte[0]);
             case Operation.ReadPage page -> Request.get(page.path());
         };
+    }
+
+    static Request keyed(Keyed write) {
+        return Request.keyed(path(write), write.key(), JSON.writeValueAsBytes(body(write)));
     }
 
     static Request batch(List<? extends Write> writes) {

@@ -15,9 +15,7 @@ import org.payledger.tools.chaos.history.Views.Created;
 /** Everyday traffic, in the benchmark's proportions. Reads follow the payment that they must reflect. */
 record StandardMix(Caller caller, Population people, RandomGenerator random) {
     void nextPayment() {
-        long amount = 1 + (long) Math.exp(random.nextGaussian(7.8, 1.1));
-        var pay = new Pay(newId(random), people.customer(random), people.merchant(random), amount, amount * 29 / 1000,
-                PLAIN, null);
+        Pay pay = people.payment(random);
         caller.send(pay, reply -> {
             if (reply.succeeded()) followUp(pay, reply.as(Created.class).id());
         });
