@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code chaos overload} command. */
-@Command(name = "overload", description = {"Offer a disposable cluster payments at one rate after another, with no retries.",
+@Command(name = "overload", description = {
+        "Offer a disposable cluster payments at one rate after another, with no retries.",
         "Prints each second's answers. Exits with 1 if one is neither a payment nor retryable."})
 final class OverloadCommand implements Callable<Integer> {
     private static final Population PEOPLE = new Population(100_000, 4000);
@@ -39,14 +40,16 @@ final class OverloadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         if (!cluster.given()) throw new CommandFailure("name a disposable cluster with --dir or --cluster");
-        if (rates.stream().anyMatch(rate -> rate < 0 || rate > MAX_RATE)) throw new CommandFailure("a rate is from 0 to " + MAX_RATE);
+        if (rates.stream().anyMatch(rate -> rate < 0 || rate > MAX_RATE))
+            throw new CommandFailure("a rate is from 0 to " + MAX_RATE);
         int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
         LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null))
                 .withConnections(Math.ceilDiv(2048, threads), 16).withTimeout(Duration.ofSeconds(2));
         PrintWriter out = spec.commandLine().getOut();
         long wrong = 0;
         try (var flood = new Flood(settings, PEOPLE, threads)) {
-            if (!flood.openAccounts(PEOPLE, Duration.ofSeconds(30))) throw new CommandFailure("could not open the accounts");
+            if (!flood.openAccounts(PEOPLE, Duration.ofSeconds(30)))
+                throw new CommandFailure("could not open the accounts");
             out.println(" offered  applied  p99 ms  refused  p99 ms  unanswered  wrong");
             for (int second = 0; second < seconds * rates.size(); second++) {
                 int rate = rates.get(second / seconds);

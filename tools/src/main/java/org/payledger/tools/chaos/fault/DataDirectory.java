@@ -1,11 +1,12 @@
 package org.payledger.tools.chaos.fault;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A node's {@code data/}. The node must be paused or dead while it is touched. */
@@ -27,30 +28,46 @@ record DataDirectory(Path path) {
 
     /** Flips a bit in, shortens or deletes a random file, and says what it did. */
     String damage(RandomGenerator random) throws IOException {
-        List<Path> files = contents().stream().filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
-                .toList();
-        Path file = files.get(random.nextInt(files.size()));
+        if (random.nextBoolean()) return flipBit(random);
+        Path file = pickFile(random);
+        if (random.nextBoolean()) {
+            Files.delete(file);
+            return path.relativize(file) + " deleted";
+        }
+        int length = pickOffset(file, random);
+        try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.setLength(length);
+        }
+        return path.relativize(file) + " cut to " + length + " bytes";
+    }
+
+    String flipBit(RandomGenerator random) throws IOException {
+        Path file = pickFile(random);
+        int offset = pickOffset(file, random);
+        try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.seek(offset);
+            int flipped = open.read() ^ (1 << random.nextInt(Byte.SIZE));
+            open.seek(offset);
+            open.write(flipped);
+        }
+        return path.relativize(file) + " with a bit flipped in byte " + offset;
+    }
+
+    /** Each type of file is as likely as any other, however many there are of it. */
+    private Path pickFile(RandomGenerator random) throws IOException {
+        List<List<Path>> types = List.copyOf(contents().stream()
+                .filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
+                .collect(Collectors.groupingBy(file -> file.toFile().getName().replaceAll(".*\\.|\\d", ""))).values());
+        List<Path> files = types.get(random.nextInt(types.size()));
+        return files.get(random.nextInt(files.size()));
+    }
+
+    private static int pickOffset(Path file, RandomGenerator random) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         int used = bytes.length;
         while (used > 1 && bytes[used - 1] == 0)
             used--; // A log's preallocated tail holds nothing to damage.
-        int at = random.nextInt(used);
-        String name = path.relativize(file).toString();
-        return switch (random.nextInt(4)) {
-            case 0 -> {
-                Files.delete(file);
-                yield name + " deleted";
-            }
-            case 1 -> {
-                Files.write(file, Arrays.copyOf(bytes, at));
-                yield name + " cut to " + at + " of " + used + " bytes";
-            }
-            default -> {
-                bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-                Files.write(file, bytes);
-                yield name + " with a bit flipped in byte " + at + " of " + used;
-            }
-        };
+        return random.nextInt(used);
     }
 
     private DataDirectory copy() {

@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Fault {
     KILL,
     KILL_ALL,
+    /** SIGTERM, as in a rolling upgrade. */
+    RESTART,
     PAUSE,
     /** One node cannot reach the others, nor they it. Clients still reach every node. */
     PARTITION,
@@ -23,7 +25,12 @@ public enum Fault {
     CLOCK_JUMP,
     EMPTY_DISK,
     OLD_DISK,
+    /** A file of a dead node has a bit flipped, or is cut short or deleted. */
     DAMAGED_DISK,
+    /** A bit flips in a file of a running node. */
+    BIT_ROT,
+    /** A node comes back with an empty disk, and it or another is killed again and again while it catches up. */
+    KILLS_DURING_REPAIR,
     /** A node comes back with an empty disk while the only other running node is behind. */
     EMPTY_DISK_BEHIND,
     /** Likewise, with an older copy of its disk. */

@@ -7,6 +7,7 @@ import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_FAILS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -34,6 +35,11 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         String detail = switch (fault) {
             case KILL -> restart(List.of(victim), () -> "");
             case KILL_ALL -> restart(bed.nodes(), () -> "");
+            case RESTART -> {
+                bed.stop(victim);
+                bed.start(victim);
+                yield "";
+            }
             case PAUSE -> pause(victim);
             case PARTITION -> partition(victim, bed.others(victim), true, true);
             case ONE_WAY -> {
@@ -49,10 +55,9 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case CLOCK_JUMP -> bend(victim, CLOCK_OFFSET_SECONDS, random.nextBoolean() ? YEAR_SECONDS : -YEAR_SECONDS);
             case EMPTY_DISK -> restart(List.of(victim), emptying(victim));
             case OLD_DISK -> restart(List.of(victim), ageing(victim));
-            case DAMAGED_DISK -> {
-                RandomGenerator own = new SplittableRandom(random.nextLong());
-                yield restart(List.of(victim), () -> bed.data(victim).damage(own));
-            }
+            case DAMAGED_DISK -> restart(List.of(victim), () -> bed.data(victim).damage(split()));
+            case BIT_ROT -> rot(victim);
+            case KILLS_DURING_REPAIR -> killDuringRepair(victim);
             case EMPTY_DISK_BEHIND -> forgetBesideLaggard(victim, emptying(victim));
             case OLD_DISK_BEHIND -> forgetBesideLaggard(victim, ageing(victim));
             case ADD_SHARD -> crashDuring(victim, "shards", bed.moreShards(1));
@@ -85,8 +90,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
     }
 
     private Tampering ageing(int node) throws IOException, InterruptedException {
-        bed.setPaused(node, true);
-        Thread.sleep(100); // A signal does not stop a thread that is in a system call.
+        freeze(node);
         bed.data(node).saveCopy();
         bed.setPaused(node, false);
         linger();
@@ -119,6 +123,35 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             if (node != victim) bed.start(node);
         }
         return detail;
+    }
+
+    private String rot(int node) throws IOException, InterruptedException {
+        freeze(node);
+        String detail = bed.data(node).flipBit(split());
+        bed.setPaused(node, false);
+        linger();
+        return detail;
+    }
+
+    private String killDuringRepair(int victim) throws IOException, InterruptedException {
+        restart(List.of(victim), emptying(victim));
+        List<Integer> killed = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            Thread.sleep(random.nextInt(1500, 5000));
+            killed.add(random.nextBoolean() ? victim : pick(bed.nodes()));
+            restart(List.of(killed.getLast()), () -> "");
+        }
+        return "killed " + killed;
+    }
+
+    private void freeze(int node) throws IOException, InterruptedException {
+        bed.setPaused(node, true);
+        Thread.sleep(100); // A signal does not stop a thread that is in a system call.
+    }
+
+    /** For choices that depend on the files, so that they do not shift the seed's later faults. */
+    private RandomGenerator split() {
+        return new SplittableRandom(random.nextLong());
     }
 
     private String addAndDrain(int victim) throws IOException, InterruptedException, TimeoutException {

@@ -32,8 +32,10 @@ public final class Flood implements AutoCloseable {
     /** Starts at a rate of zero. */
     public Flood(LoadSettings settings, Population people, int threads) {
         loops = LoadClient.newLoops(threads);
-        for (int i = 0; i < threads; i++) clients.add(new LoadClient(loops.next(), settings));
-        for (LoadClient client : clients) pace(client, people);
+        for (int i = 0; i < threads; i++)
+            clients.add(new LoadClient(loops.next(), settings));
+        for (LoadClient client : clients)
+            pace(client, people);
     }
 
     /** Returns whether every account is there. */
@@ -48,7 +50,8 @@ public final class Flood implements AutoCloseable {
     }
 
     public Tally tally() {
-        return new Tally(applied.getIntervalHistogram(), refused.getIntervalHistogram(), unanswered.sumThenReset(), wrong.sumThenReset());
+        return new Tally(applied.getIntervalHistogram(), refused.getIntervalHistogram(), unanswered.sumThenReset(),
+                wrong.sumThenReset());
     }
 
     private void pace(LoadClient client, Population people) {
