@@ -43,6 +43,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--seconds", description = "Go on for at least this long, and until each fault has happened.")
     private int seconds = 60;
 
+    @Option(names = "--warm-up", description = "Seconds of traffic before the first fault.")
+    private int warmUp = 5;
+
     @Option(names = "--faults", split = ",", paramLabel = "FAULT", description = "Any of ${COMPLETION-CANDIDATES}. Default: all but retry-storm")
     private @Nullable List<Fault> faults;
 
@@ -119,7 +122,8 @@ public final class ChaosCommand implements Callable<Integer> {
         var people = new Population(customers, Math.ceilDiv(customers, 25));
         try (var health = new Health(settings, clusterFile);
                 var clients = new Clients(settings, cluster.webhookSecret(), people, rate, seed, recorder)) {
-            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, directory);
+            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races,
+                    Duration.ofSeconds(warmUp), directory);
         }
     }
 

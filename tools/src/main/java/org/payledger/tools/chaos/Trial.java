@@ -29,7 +29,6 @@ import org.payledger.tools.cli.CommandFailure;
 final class Trial {
     /** How long the cluster may take to recover from a fault, and to answer everything after the last. */
     private static final Duration PATIENCE = Duration.ofSeconds(90);
-    private static final Duration WARM_UP = Duration.ofSeconds(5);
 
     /** What happens while the traffic runs. */
     interface Ordeal {
@@ -51,7 +50,8 @@ final class Trial {
     }
 
     /** Returns whether every promise held. The report and the timeline go into the directory, and so does a failed history. */
-    boolean run(Ordeal ordeal, int racesPerSecond, Path directory) throws IOException, InterruptedException {
+    boolean run(Ordeal ordeal, int racesPerSecond, Duration warmUp, Path directory)
+            throws IOException, InterruptedException {
         List<List<Transaction>> feed = List.of();
         long start = 0;
         long end = 0;
@@ -64,7 +64,7 @@ final class Trial {
             start = recorder.now();
             clients.start(racesPerSecond);
             say("traffic is running");
-            Thread.sleep(WARM_UP);
+            Thread.sleep(warmUp);
             endure(ordeal);
             end = recorder.now();
             say("settling unknown outcomes");

@@ -15,7 +15,8 @@ class ChaosTest {
         var output = new StringWriter();
         int exitCode = Main.commandLine().setOut(new PrintWriter(output)).setErr(new PrintWriter(output)).execute(
                 "chaos",
-                "--out", directory.toString(), "--seconds=0", "--rate=50", "--races=30", "--customers=500",
+                "--out", directory.toString(), "--seconds=0", "--warm-up=2", "--rate=50", "--races=30",
+                "--customers=500",
                 "--shards=2",
                 "--faults=kill-all,pause,partition,cut-requests,empty-disk");
 
