@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.net.Address;
 import org.payledger.net.NettyNetwork;
+import org.payledger.storage.files.Disk;
 
 /**
  * Times the log alone: three nodes in one process, over loopback, with one entry in flight in each group. Run it with
@@ -33,12 +36,13 @@ import org.payledger.net.NettyNetwork;
 class ReplicationBench {
     private static final List<Integer> NODES = List.of(1, 2, 3);
     private static final int GROUPS = Integer.getInteger("bench.groups", 6);
+    private static final int CHECKPOINT_MB = Integer.getInteger("bench.checkpointMb", 1024);
     private static final Duration STEP = Duration.ofSeconds(Integer.getInteger("bench.seconds", 4));
 
     @TempDir
     Path root;
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
-    private final List<Runnable> closers = new ArrayList<>();
+    private final List<Consensus> nodes = new ArrayList<>();
     private final List<NettyNetwork> networks = new ArrayList<>();
     private final List<Writer> writers = new ArrayList<>();
     private final long[] latencies = new long[4_000_000];
@@ -63,8 +67,9 @@ class ReplicationBench {
         for (int bytes : List.of(2_000, 16_000, 256_000))
             System.out.println(step(bytes, false));
         System.out.println(step(2_000, true));
+        System.out.println(catchUp());
         System.out.println(failover());
-        closers.forEach(Runnable::run);
+        nodes.forEach(Consensus::close);
         networks.stream().skip(1).forEach(NettyNetwork::close);
     }
 
@@ -87,6 +92,25 @@ class ReplicationBench {
                 .formatted(bytes, sorted.length / STEP.toSeconds(), reads.get() / STEP.toSeconds(),
                         sorted[sorted.length / 2] / 1000, sorted[sorted.length * 99 / 100] / 1000,
                         cpuMicros / sorted.length);
+    }
+
+    /** Founds one more group on node 2 from a large checkpoint, and times its copy to node 3. */
+    private String catchUp() throws IOException {
+        Path state = Files.createDirectory(root.resolve("state"));
+        byte[] bytes = new byte[64 << 20];
+        for (int file = 0; file < CHECKPOINT_MB / 64; file++) {
+            ThreadLocalRandom.current().nextBytes(bytes);
+            Disk.sync(Files.write(state.resolve("file-" + file), bytes));
+        }
+        Consensus.found(root.resolve("data-2"), GROUPS, 2, List.of(2), state);
+        Replica<Long> founder = nodes.get(1).open(GROUPS, () -> List.of(2), new Writer());
+        while (!founder.status().caughtUp())
+            LockSupport.parkNanos(1_000_000);
+        long start = System.nanoTime();
+        nodes.get(2).open(GROUPS, () -> List.of(2), new Writer());
+        founder.addMember(3).join();
+        return "a new member copied %,d MiB in %,d ms".formatted(CHECKPOINT_MB,
+                (System.nanoTime() - start) / 1_000_000);
     }
 
     /** Cuts node 1 off, and times how long each group that it led is without a leader. */
@@ -114,7 +138,7 @@ class ReplicationBench {
         addresses.put(node, new Address(loopback.getHostAddress(), network.listen(new InetSocketAddress(loopback, 0))));
         var options = new ConsensusOptions(root.resolve("data-" + node), root.resolve("witness-" + node));
         Consensus consensus = Consensus.start(options, network);
-        closers.add(consensus::close);
+        nodes.add(consensus);
         networks.add(network);
         for (int group = 0; group < GROUPS; group++) {
             Consensus.found(options.directory(), group, node, NODES);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.log.Configuration;
@@ -27,6 +28,8 @@ public final class Checkpoints {
     static final String FILES = "files";
     private static final String MANIFEST = "manifest";
     private static final String DRAFT = "draft";
+    private static final long BETWEEN_REQUESTS_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CHECKING_NANOS = TimeUnit.MINUTES.toNanos(2);
     private static final SealedFile FORMAT = new SealedFile(0x504c4350, 1);
     private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
@@ -76,6 +79,7 @@ public final class Checkpoints {
     private final List<Pin> pins = new ArrayList<>();
     private final List<Long> superseded = new ArrayList<>();
     private volatile Manifest latest = Manifest.NONE;
+    private long copiedAtNanos = System.nanoTime() - CHECKING_NANOS;
 
     /**
      * Finds the latest checkpoint, and checks that its files are there.
@@ -142,9 +146,16 @@ public final class Checkpoints {
         return pins.getLast();
     }
 
-    /** Whether a checkpoint is being read, as it is while a peer copies it. */
-    public synchronized boolean isPinned() {
-        return !pins.isEmpty();
+    /** Pins a checkpoint for one request of a peer that is copying it. */
+    public synchronized @Nullable Pin pinForPeer(long index) {
+        Pin pin = pin(index);
+        if (pin != null) copiedAtNanos = System.nanoTime();
+        return pin;
+    }
+
+    /** Whether a peer has asked for a file just now, or is still being offered one and may be checking its own. */
+    public synchronized boolean isBeingCopied() {
+        return System.nanoTime() - copiedAtNanos < (pins.isEmpty() ? BETWEEN_REQUESTS_NANOS : CHECKING_NANOS);
     }
 
     /** Reads every file of the latest checkpoint to check it. */

@@ -161,7 +161,7 @@ final class LocalReplica<A> implements Replica<A> {
 
     private CompletableFuture<byte[]> fromCheckpoint(long index, CheckpointReader reader) {
         return whileRunning(run -> {
-            try (Checkpoints.Pin checkpoint = run.holdings.checkpoints().pin(index)) {
+            try (Checkpoints.Pin checkpoint = run.holdings.checkpoints().pinForPeer(index)) {
                 if (checkpoint == null) throw new ConsensusException("checkpoint " + index + " is gone");
                 return CompletableFuture.completedFuture(reader.read(checkpoint));
             } catch (IOException e) {

@@ -43,7 +43,7 @@ final class Upkeep {
         long saved = checkpoints.latest().index();
         long applied = engine.appliedIndex();
         long grown = log.bytesAfter(saved) - log.bytesAfter(applied);
-        boolean due = checkpoints.isPinned()
+        boolean due = checkpoints.isBeingCopied()
                 ? grown > GROWTH_DURING_A_COPY * usualBytes
                 : grown > share * usualBytes || applier.applyingNanos() - applyingNanosThen > share * REPLAY_NANOS
                         || now - checkpointedAtNanos > CHECKPOINT_AGE_NANOS;
