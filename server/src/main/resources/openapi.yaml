@@ -813,6 +813,7 @@ components:
           schema:
             type: object
             required: [version, members, placements]
+            additionalProperties: true
             properties:
               version: {type: integer}
               members:
@@ -820,6 +821,7 @@ components:
                 items:
                   type: object
                   required: [id, url, peer, zone, state]
+                  additionalProperties: true
                   properties:
                     id: {type: integer}
                     url: {type: string}
@@ -949,6 +951,12 @@ components:
               caught_up: {$ref: '#/components/schemas/NodeIds'}
               goal: {$ref: '#/components/schemas/NodeIds'}
               slots: {type: integer}
+        audit:
+          type: object
+          required: [lag_seconds, findings]
+          properties:
+            lag_seconds: {type: number}
+            findings: {type: array, items: {type: string}}
         open_exceptions: {type: [integer, 'null'], description: Unknown while some shard cannot be read.}
         traffic:
           type: object

@@ -31,7 +31,8 @@ public final class Census {
     CompletableFuture<List<NodeReport>> survey(List<Integer> nodes) {
         if (nodes.equals(List.of(network.self()))) return CompletableFuture.completedFuture(List.of(own.get()));
         if (nodes.size() <= FAN_OUT) return merge(nodes.stream().map(node -> ask(List.of(node), 1)));
-        return merge(nodes.stream().gather(Gatherers.windowFixed(FAN_OUT)).map(group -> ask(group, DEPUTIES)));
+        int groupSize = (int) Math.ceil(Math.sqrt(nodes.size()));
+        return merge(nodes.stream().gather(Gatherers.windowFixed(groupSize)).map(group -> ask(group, DEPUTIES)));
     }
 
     private CompletableFuture<List<NodeReport>> ask(List<Integer> group, int deputies) {

@@ -1,6 +1,7 @@
 package org.payledger.server.cluster;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.Replica;
@@ -19,6 +20,9 @@ public final class Steward {
     /** The wait doubles up to this while handovers do not last, so a sick node is not made leader again and again. */
     private static final long MAX_TENURE_NANOS = Duration.ofSeconds(64).toNanos();
 
+    /** Nodes that start together change the goal several times, and a copy to the wrong one cannot be called back. */
+    private static final long GOAL_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** What the stewards of a node share. */
     public record Context(int self, Maps maps, MapRegister register, Gossip gossip, Duration rebuildAfter) {}
 
@@ -28,6 +32,8 @@ public final class Steward {
     private long followedNanos = System.nanoTime();
     private long handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
     private long tenureNanos = TENURE_NANOS;
+    private List<Integer> goal = List.of();
+    private long goalNanos;
 
     public Steward(Context node, int shard, Replica<?> replica) {
         this.node = node;
@@ -43,7 +49,7 @@ public final class Steward {
         }
         reportSilentNodes();
         Optional<Step> likely = next(node.maps().current());
-        if (likely.isEmpty()) return;
+        if (isGoalNew() || likely.isEmpty()) return;
         if (likely.get() instanceof Step.HandOver(int heir)) {
             handOver(heir);
             return;
@@ -64,6 +70,13 @@ public final class Steward {
         return heirs.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : replica.transferLeadership(heirs.get(shard / status.members().size() % heirs.size()));
+    }
+
+    private boolean isGoalNew() {
+        List<Integer> latest = node.maps().current().placements().get(shard).goal();
+        if (!latest.equals(goal)) goalNanos = System.nanoTime() - (goal.isEmpty() ? GOAL_AGE_NANOS : 0);
+        goal = latest;
+        return System.nanoTime() - goalNanos < GOAL_AGE_NANOS;
     }
 
     private void handOver(int heir) {

@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Checks exchanges against {@code openapi.yaml}, with every object closed so that no field can go undocumented. */
-final class Contract {
+public final class Contract {
     private static final String LOCATION = "urn:payledger:openapi";
     private static final JsonNode FILE = closed(
             new YAMLMapper().readTree(Objects.requireNonNull(Contract.class.getResourceAsStream("/openapi.yaml"))));
@@ -57,7 +57,7 @@ final class Contract {
         }
     }
 
-    private static void validate(String pointer, JsonNode value) {
+    public static void validate(String pointer, JsonNode value) {
         Schema schema = SCHEMAS.getSchema(SchemaLocation.of(LOCATION + "#" + pointer));
         assertThat(schema.validate(value)).as("%s against %s", value, pointer).isEmpty();
     }

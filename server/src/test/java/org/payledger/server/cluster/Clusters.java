@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Address;
+import org.payledger.server.audit.AuditStatus;
 
 /** Cluster maps for tests. */
 final class Clusters {
@@ -28,6 +29,11 @@ final class Clusters {
         List<Placement> placements = map.placements().stream()
                 .map(shard -> new Placement(shard.goal(), null, shard.goal())).toList();
         return map.with(map.members(), placements).published();
+    }
+
+    static NodeReport report(int node, long clockMicros, List<NodeReport.Replica> replicas) {
+        return new NodeReport(node, "1.2.3", true, clockMicros, 100, 2_000, 9_000 + node, replicas,
+                new AuditStatus(0, List.of()));
     }
 
     /** How many replicas must be copied to reach the goals. */

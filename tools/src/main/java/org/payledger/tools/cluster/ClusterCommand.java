@@ -92,8 +92,9 @@ public final class ClusterCommand {
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
         for (int shard : shards)
             Consensus.forceQuorum(directory.consensus(), shard);
-        say("Node " + node + " now decides alone for the shards " + shards
-                + ". Replace the lost nodes to restore their copies.");
+        say("Ordered node " + node + " to decide alone for the shards " + shards
+                + ". It declines if one has a leader, or a peer has more of its log.");
+        say("Check its log and `payledger status`. Then replace the lost nodes, to restore their copies.");
     }
 
     private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)
@@ -137,9 +138,16 @@ public final class ClusterCommand {
             Thread.sleep(POLL_MILLIS);
             map = parse(client.get("/v1/cluster"));
         }
+        for (int poll = 0; poll < POLLS_PER_LINE && isCatchingUp(client.get("/v1/status")); poll++)
+            Thread.sleep(POLL_MILLIS);
         var directory = new ClusterDirectory(cluster.directory());
         if (directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))
             directory.publishUrls(map);
+    }
+
+    /** A new voter learns that it is one a moment after the map does. */
+    private static boolean isCatchingUp(JsonNode status) {
+        return status.path("nodes").valueStream().anyMatch(node -> node.path("state").asString().equals("catching_up"));
     }
 
     private static String outstanding(ClusterMap map) {

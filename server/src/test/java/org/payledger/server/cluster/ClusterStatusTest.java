@@ -1,0 +1,35 @@
+package org.payledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.server.api.Contract;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.http.Response;
+
+class ClusterStatusTest {
+    private static final ClusterMap MAP = Clusters.founded(3, 3, 2, 3);
+    private static final NodeReport LEADER = Clusters.report(0, 0,
+            List.of(new NodeReport.Replica(0, Phase.LEADING, 5, 10, null)));
+    private static final NodeReport SICK = Clusters.report(1, 60_000_000,
+            List.of(new NodeReport.Replica(0, Phase.HALTED, 1, 10, "its disk failed")));
+    private static final ClusterStatus STATUS = ClusterStatus.of(MAP, LEADER, 0, List.of(LEADER, SICK), null);
+
+    @Test
+    void namesEachProblemAndSumsTheTraffic() {
+        assertThat(STATUS.problems()).contains("Node 1's clock is 60 s ahead.", "Node 1, shard 0: its disk failed",
+                "Node 2 does not answer.",
+                "Shard 1 has no leader.").doesNotContain("Shard 0 has no leader.");
+        assertThat(STATUS.shards().getFirst().caughtUp()).containsExactly(0);
+        assertThat(STATUS.traffic()).isEqualTo(new ClusterStatus.Traffic(200, 2, 9.001));
+    }
+
+    @Test
+    void matchesTheOpenApiFile() {
+        Contract.validate("/components/schemas/Status", ConfigFiles.MAPPER.readTree(Response.of(200, STATUS).body()));
+        Contract.validate("/components/responses/ClusterMap/content/application~1json/schema",
+                ConfigFiles.MAPPER.valueToTree(MAP));
+    }
+}

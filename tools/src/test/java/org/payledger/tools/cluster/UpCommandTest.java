@@ -1,0 +1,58 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.NewAccount;
+import org.payledger.server.node.PidFile;
+import org.payledger.tools.Main;
+
+@Timeout(180)
+class UpCommandTest {
+    @TempDir
+    private Path dir;
+
+    @Test
+    void stopsItsNodeOnSigtermAndReopensTheSameLedger() throws Exception {
+        Path root = dir.resolve("cluster");
+        Process up = up(root, "--nodes=1", "--shards=1", "--port=" + LocalCluster.freePorts(2));
+        try (var cluster = new TestCluster(awaitReady(up, root))) {
+            LedgerClient client = cluster.client().build();
+            client.createAccount(NewAccount.customer("ann", "EUR", 75)).join().orThrow();
+            assertThat(TestCluster.command("up", "--dir", root.toString()).err()).contains("already running");
+            up.destroy();
+            up.waitFor();
+            assertThat(PidFile.holder(cluster.nodes().directory(0))).isEmpty();
+            assertThat(TestCluster.command("up", "--dir", root.toString(), "--shards=2").err())
+                    .contains("another --shards");
+
+            up = up(root);
+            awaitReady(up, root).close();
+            assertThat(client.account("ann").orElseThrow().balance()).isEqualTo(75);
+            assertThat(cluster.run("status")).contains("up").doesNotContain("Problem");
+            up.destroy();
+            up.waitFor();
+        } finally {
+            up.destroy();
+        }
+    }
+
+    private static Process up(Path root, String... options) throws IOException {
+        var command = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp",
+                System.getProperty("java.class.path"), Main.class.getName(), "up", "--dir", root.toString());
+        command.command().addAll(List.of(options));
+        return command.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    }
+
+    private static LocalCluster awaitReady(Process up, Path root) throws IOException {
+        assertThat(up.inputReader().readLine()).startsWith("ready");
+        assertThat(up.inputReader().readLine()).contains("for development only");
+        return new LocalCluster(root);
+    }
+}
