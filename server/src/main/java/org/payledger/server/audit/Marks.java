@@ -2,6 +2,7 @@ package org.payledger.server.audit;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Entry;
@@ -9,12 +10,18 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 
-/** Checks the stored past balances, in key order: each is the one before it plus the entries between the two. */
+/**
+ * Checks the stored past balances, which it is shown in key order: each is the one before it plus the entries between
+ * the two. Those entries lie far apart in the journal, so in a long one it checks a random sample, new in each pass.
+ */
 final class Marks {
     private static final Codec<BigInteger> BALANCE = Codec.of(BigInteger.class);
     /** After the account's id come a zero, a time and a position. */
     private static final int SUFFIX_BYTES = 1 + 8 + 6;
+    /** A longer journal has about as many marks checked as one of this length. */
+    private static final long FULLY_CHECKED_RECORDS = 100_000;
 
+    private final SplittableRandom random = new SplittableRandom();
     private final Findings findings;
     private String account = "";
     private long previousPosition;
@@ -32,6 +39,16 @@ final class Marks {
             previousBalance = BigInteger.ZERO;
         }
         long position = RowKeys.positionOf(key);
+        BigInteger stored = AccountRows.decode(BALANCE, account, value, findings);
+        if (stored != null && random.nextLong(view.lastPosition() + 1) < FULLY_CHECKED_RECORDS) {
+            stored = compare(view, position, stored);
+        }
+        previousPosition = position;
+        if (stored != null) previousBalance = stored;
+    }
+
+    /** Returns the balance that the entries give. */
+    private BigInteger compare(StoreReader view, long position, BigInteger stored) {
         BigInteger expected = previousBalance;
         long at = position;
         while (at > previousPosition && at <= view.lastPosition()) {
@@ -41,7 +58,6 @@ final class Marks {
             expected = expected.add(BigInteger.valueOf(entry.amount()));
             at = entry.back() == 0 ? 0 : at - entry.back();
         }
-        BigInteger stored = AccountRows.decode(BALANCE, account, value, findings);
         if (at != previousPosition) {
             findings.addAccount(Finding.Kind.BALANCE, account,
                     "has a past balance at position " + position + " that its entries do not lead to");
@@ -50,8 +66,7 @@ final class Marks {
                     "has a past balance of " + stored + " at position " + position + ", but its entries give "
                             + expected);
         }
-        previousPosition = position;
-        previousBalance = expected;
+        return expected;
     }
 
     private @Nullable Entry entryOf(Recorded recorded) {

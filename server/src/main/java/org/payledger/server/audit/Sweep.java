@@ -9,15 +9,12 @@ import org.payledger.ledger.store.Table;
 /** Reads every table but the accounts', in steps. That makes the store test its checksums, and checks the marks. */
 final class Sweep {
     private static final byte[] FIRST = {};
-    /** A mark takes far longer than another row, and there are far fewer. */
-    private static final int ROWS_PER_MARK = 16;
     private static final int ROWS_PER_CLOCK_READING = 16;
 
     private final Queue<Table> tables = new ArrayDeque<>(EnumSet.complementOf(EnumSet.of(Table.ACCOUNTS)));
     private final Marks marks;
     private byte[] cursor = FIRST;
     private long rows;
-    private long visits;
 
     Sweep(Findings findings) {
         marks = new Marks(findings);
@@ -25,7 +22,8 @@ final class Sweep {
 
     /**
      * Works until about a deadline, by {@link System#nanoTime}, but reads a row for each new record at least, so that
-     * it gains on a growing table. Returns whether every table has been read.
+     * it gains on a growing table. Marks are few and slow, and get no such allowance.
+     * Returns whether every table has been read.
      */
     boolean advance(StoreReader view, long newRecords, long deadlineNanos) {
         long least = rows + newRecords;
@@ -34,8 +32,8 @@ final class Sweep {
             byte[] from = cursor;
             cursor = FIRST;
             view.scan(table, from, (key, value) -> {
-                rows += ofMarks ? ROWS_PER_MARK : 1;
-                if (rows > least && ++visits % ROWS_PER_CLOCK_READING == 0 && System.nanoTime() - deadlineNanos >= 0) {
+                if (++rows % ROWS_PER_CLOCK_READING == 0 && (ofMarks || rows > least)
+                        && System.nanoTime() - deadlineNanos >= 0) {
                     cursor = key;
                     return false;
                 }

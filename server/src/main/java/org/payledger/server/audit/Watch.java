@@ -14,8 +14,8 @@ import org.payledger.storage.StoreView;
  * fault in the posting code, which every replica would share.
  */
 final class Watch implements AutoCloseable {
-    /** An account is read twice in each, however often it is posted to, so longer ones cost less. */
-    static final Duration INTERVAL = Duration.ofSeconds(4);
+    /** An account is read twice in each, however often it is posted to, but a long one pins more of the store. */
+    static final Duration INTERVAL = Duration.ofSeconds(2);
     /** These bound an interval's memory. After a longer gap between rounds, the scrub checks the balances instead. */
     private static final int MAX_TALLIED_ACCOUNTS = 250_000;
     private static final long MAX_TALLIED_RECORDS = 1_000_000;
