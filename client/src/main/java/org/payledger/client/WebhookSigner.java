@@ -13,24 +13,29 @@ public final class WebhookSigner {
     private static final String PREFIX = "whsec_";
     private static final String ALGORITHM = "HmacSHA256";
 
-    private final SecretKeySpec key;
+    /** Never used itself: each message takes a copy, which is several times cheaper than a new one. */
+    private final Mac keyed;
 
     /** Takes the cluster's webhook secret, which starts {@code whsec_}. */
     public WebhookSigner(String secret) {
         if (!secret.startsWith(PREFIX)) throw new IllegalArgumentException("a webhook secret starts with " + PREFIX);
-        key = new SecretKeySpec(Base64.getDecoder().decode(secret.substring(PREFIX.length())), ALGORITHM);
+        try {
+            keyed = Mac.getInstance(ALGORITHM);
+            keyed.init(new SecretKeySpec(Base64.getDecoder().decode(secret.substring(PREFIX.length())), ALGORITHM));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+        }
     }
 
     /** The three headers that authenticate a message. */
     public Map<String, String> headers(String id, long epochSeconds, byte[] body) {
         try {
-            Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(key);
+            Mac mac = (Mac) keyed.clone();
             mac.update((id + "." + epochSeconds + ".").getBytes(UTF_8));
             return Map.of("webhook-id", id, "webhook-timestamp", Long.toString(epochSeconds),
                     "webhook-signature", "v1," + Base64.getEncoder().encodeToString(mac.doFinal(body)));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException("the JDK's " + ALGORITHM + " can be copied", e);
         }
     }
 }

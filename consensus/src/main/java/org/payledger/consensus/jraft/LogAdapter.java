@@ -24,7 +24,7 @@ import org.payledger.consensus.log.Log;
  */
 final class LogAdapter implements LogStorage {
     private static final int RECENT_BYTES = 8 << 20;
-    private static final int RECENT_ENTRIES = 1024;
+    private static final int RECENT_ENTRIES = 64;
 
     /** A change to the log. */
     @FunctionalInterface

@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.payledger.consensus.engine.Engine;
 
 /**
@@ -16,6 +17,9 @@ import org.payledger.consensus.engine.Engine;
 final class Reads {
     private static final int MAX_WAITING = 65_536;
     private static final long ROUND_SECONDS = 5;
+    /** When this many reads shared an entry, the log is busy, and its next entry is worth a short wait. */
+    private static final int BUSY_READS = 3;
+    private static final long ENTRY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
 
     private record Read(Runnable task, Runnable refused) {}
 
@@ -26,6 +30,7 @@ final class Reads {
     private List<Read> waiting = new ArrayList<>();
     private boolean serving;
     private int entriesInFlight;
+    private volatile long entryDueByNanos = System.nanoTime();
 
     /** Makes a queue of reads that either need a quorum round or take the state as it is. */
     Reads(Engine engine, Applier<?> applier, Executor workers, boolean confirmed) {
@@ -44,6 +49,7 @@ final class Reads {
     synchronized Applier.Passengers board() {
         List<Read> round = takeWaiting();
         entriesInFlight++;
+        entryDueByNanos = System.nanoTime() + (round.size() >= BUSY_READS ? ENTRY_WAIT_NANOS : 0);
         return applied -> {
             finish(round, applied);
             synchronized (this) {
@@ -64,8 +70,14 @@ final class Reads {
     }
 
     private void serve() {
-        for (List<Read> round = nextRound(); !round.isEmpty(); round = nextRound())
+        for (List<Read> round = awaitRound(); !round.isEmpty(); round = awaitRound())
             finish(round, !confirmed || awaitCurrent());
+    }
+
+    private List<Read> awaitRound() {
+        for (long nanos; (nanos = entryDueByNanos - System.nanoTime()) > 0;)
+            LockSupport.parkNanos(nanos);
+        return nextRound();
     }
 
     private synchronized List<Read> nextRound() {

@@ -27,7 +27,7 @@ final class AccountBook {
     private final Rows<AccountRow.Span> spans;
     private final Header header;
     private final Territory territory;
-    private final Map<String, Account> loaded = new LinkedHashMap<>();
+    private Map<String, Account> loaded = new LinkedHashMap<>();
 
     AccountBook(Store store, Header header, Territory territory) {
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
@@ -132,7 +132,8 @@ final class AccountBook {
     }
 
     void forget() {
-        loaded.clear();
+        // Clearing would cost every small entry and read as much as the largest one so far.
+        if (!loaded.isEmpty()) loaded = new LinkedHashMap<>();
     }
 
     private Account keep(Account account) {

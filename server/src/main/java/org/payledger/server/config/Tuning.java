@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** Optional settings. Each method gives a setting or its default, which follows the JVM's cores and heap. */
 public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThreads, @Nullable Integer peerThreads,
         @Nullable Integer electionTimeoutMs, @Nullable Integer checkpointLogMb, @Nullable Integer rebuildAfterSeconds,
-        @Nullable Integer stopDelaySeconds, @Nullable String witnessDirectory) {
-    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null);
+        @Nullable Integer stopDelaySeconds, @Nullable Integer gatherMicros, @Nullable String witnessDirectory) {
+    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     public Tuning {
@@ -20,6 +20,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
         atLeast("checkpoint_log_mb", checkpointLogMb, 1);
         atLeast("rebuild_after_seconds", rebuildAfterSeconds, 1);
         atLeast("stop_delay_seconds", stopDelaySeconds, 0);
+        atLeast("gather_micros", gatherMicros, 0);
     }
 
     public long storeMemoryBytes() {
@@ -28,11 +29,16 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
 
     /** Fewer loops make larger batches, and the shards need cores too. */
     public int httpLoops() {
-        return requireNonNullElse(httpThreads, Math.max(1, CORES / 3));
+        return requireNonNullElse(httpThreads, Math.max(1, CORES / 2));
     }
 
     public int peerLoops() {
         return requireNonNullElse(peerThreads, Math.clamp(CORES / 8, 1, 4));
+    }
+
+    /** How long a busy node lets work gather into batches. A small machine gains more from it than it loses. */
+    public Duration gather() {
+        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, Math.max(2000, 6000 / CORES)));
     }
 
     public Duration electionTimeout() {

@@ -4,11 +4,17 @@ import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
+import java.time.Duration;
 import java.util.List;
+import java.time.Duration;
 import java.util.Map;
+import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
 import java.util.function.Supplier;
+import java.time.Duration;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
@@ -27,12 +33,14 @@ public final class Hosts implements AutoCloseable {
     private final Consensus consensus;
     private final Storage storage;
     private final ShardHost.Clock clock;
+    private final Duration gather;
     private final MeterRegistry registry;
     private final Map<Integer, ShardHost> open = new ConcurrentHashMap<>();
 
     /** Takes over the consensus and storage, and closes them in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
-            MeterRegistry registry) {
+            Duration gather, MeterRegistry registry) {
+        this.gather = gather;
         this.directory = directory;
         this.consensus = consensus;
         this.storage = storage;
@@ -53,7 +61,8 @@ public final class Hosts implements AutoCloseable {
         var state = new ShardState(storage, directory.store(shard), store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
-        var host = new ShardHost(shard, state, clock, entries, machine -> consensus.open(shard, holders, machine));
+        var host = new ShardHost(shard, state, clock, gather, entries,
+                machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);
         gauge(host, "applied.index", "The last log entry applied", it -> it.replica().status().appliedIndex());

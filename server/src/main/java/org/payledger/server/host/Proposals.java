@@ -1,5 +1,6 @@
 package org.payledger.server.host;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +10,8 @@ import org.payledger.server.host.Caller.Refusal;
 
 /**
  * The frames that wait for a leader's log. A frame that finds the log idle is proposed at once. Those that arrive while
- * an entry is on its way to a majority share the next one, so batches grow with load and no timer adds a wait.
+ * an entry is on its way to a majority share the next one. An entry costs much the same whatever it holds, so a busy
+ * log also rests between entries, the longer the more they hold.
  * Thread-safe.
  */
 final class Proposals {
@@ -17,6 +19,12 @@ final class Proposals {
     @FunctionalInterface
     interface Log {
         boolean propose(List<Frame> frames, List<Caller> callers);
+    }
+
+    /** Runs a task later, on any thread. */
+    @FunctionalInterface
+    interface Alarm {
+        void after(long delayNanos, Runnable task);
     }
 
     /** An entry takes frames until it has this size. It bounds how long a read waits behind one entry. */
@@ -29,16 +37,28 @@ final class Proposals {
     /** By then the gateway has given up on the frame. */
     static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** An entry with fewer frames shows that the log is not busy, and no rest follows it. */
+    static final int BUSY_FRAMES = 3;
+    /** Each this many bytes of an entry lengthen the rest after it by the gathering time. */
+    private static final double REST_BYTES = 8 << 10;
+
     private record Waiting(Frame frame, Caller caller, long sinceNanos) {}
 
     private final Log log;
     private final LongSupplier nanos;
+    private final Alarm alarm;
+    private final long gatherNanos;
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
     private int waitingBytes;
     private int inFlight;
+    private long restUntilNanos;
+    private boolean alarmSet;
 
-    Proposals(Log log, LongSupplier nanos) {
+    Proposals(Log log, LongSupplier nanos, Alarm alarm, Duration gather) {
+        this.alarm = alarm;
+        gatherNanos = gather.toNanos();
+        restUntilNanos = nanos.getAsLong();
         this.log = log;
         this.nanos = nanos;
     }
@@ -92,8 +112,15 @@ final class Proposals {
     /** Takes the frames of the next entry, and counts it as in flight, if one is due. */
     private synchronized List<Waiting> takeDue() {
         if (inFlight >= (waitingBytes >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1)) return List.of();
+        long now = nanos.getAsLong();
+        if (waitingBytes > 0 && waitingBytes < ENTRY_BYTES && restUntilNanos - now > 0) {
+            if (!alarmSet) alarm.after(restUntilNanos - now, this::wake);
+            alarmSet = true;
+            return List.of();
+        }
         List<Waiting> due = new ArrayList<>();
-        for (int size = 0; size < ENTRY_BYTES;) {
+        int size = 0;
+        while (size < ENTRY_BYTES) {
             Waiting next = finishing.isEmpty() ? starting.poll() : finishing.poll();
             if (next == null) break;
             due.add(next);
@@ -101,7 +128,16 @@ final class Proposals {
             waitingBytes -= next.frame().size();
         }
         if (!due.isEmpty()) inFlight++;
+        if (due.size() >= BUSY_FRAMES)
+            restUntilNanos = now + (long) (gatherNanos * Math.min(2, 0.5 + size / REST_BYTES));
         return due;
+    }
+
+    private void wake() {
+        synchronized (this) {
+            alarmSet = false;
+        }
+        proposeDue();
     }
 
     private synchronized void release() {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.DistributionSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -47,17 +48,21 @@ public final class ShardHost {
     private final ShardState state;
     private final Clock clock;
     private final DistributionSummary entryBytes;
-    private final Proposals proposals = new Proposals(this::propose, System::nanoTime);
+    private final Proposals proposals;
     private final AtomicInteger waitingReadBytes = new AtomicInteger();
     private final Set<Consumer<Boolean>> awaitingLeadership = ConcurrentHashMap.newKeySet();
     private final Replica<List<Caller>> replica;
 
-    ShardHost(int number, ShardState state, Clock clock, DistributionSummary entryBytes,
+    ShardHost(int number, ShardState state, Clock clock, Duration gather, DistributionSummary entryBytes,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.state = state;
         this.clock = clock;
         this.entryBytes = entryBytes;
+        proposals = new Proposals(this::propose, System::nanoTime,
+                (nanos, task) -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
+                        .execute(task),
+                gather);
         replica = opener.apply(new Machine());
     }
 

@@ -12,7 +12,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
@@ -33,6 +32,7 @@ import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.net.Address;
+import org.payledger.net.Gathering;
 import org.payledger.net.NettyNetwork;
 import org.payledger.server.api.ApiServer;
 import org.payledger.server.audit.Auditor;
@@ -113,7 +113,7 @@ public final class Node implements AutoCloseable {
                 tuning.electionTimeout(), tuning.checkpointLogBytes()), network);
         hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                registry));
+                tuning.gather(), registry));
         leaders = new Leaders(new NetworkCourier(network, hosts::get), shard -> maps.current().holdersOf(shard));
 
         var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
@@ -140,8 +140,8 @@ public final class Node implements AutoCloseable {
         InstantSource clusterTime = () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS);
         keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
         keep(new ExceptionCounts(hosts, background, registry));
-        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1),
-                loops("http", tuning.httpLoops()),
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, Duration.ZERO),
+                loops("http", tuning.httpLoops(), tuning.gather()),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         api = keep(ApiServer.start(new ApiServer.Options(listener, this::gatewayOn, this::isReady, registry,
                 clusterTime, config.apiKeyHash(),
@@ -206,9 +206,9 @@ public final class Node implements AutoCloseable {
         return override != null || node >= members.size() ? override : members.get(node).peer();
     }
 
-    private EventLoopGroup loops(String name, int threads) {
+    private EventLoopGroup loops(String name, int threads, Duration gather) {
         return keepThreads(
-                new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), NioIoHandler.newFactory()));
+                new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), Gathering.loops(gather)));
     }
 
     private <T extends EventExecutorGroup> T keepThreads(T group) {

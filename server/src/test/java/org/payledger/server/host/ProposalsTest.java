@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +18,33 @@ class ProposalsTest {
 
     private final List<List<Integer>> entries = new ArrayList<>();
     private final Map<Integer, Refusal> refusals = new TreeMap<>();
+    private final TreeMap<Long, Runnable> alarms = new TreeMap<>();
     private boolean leading = true;
     private long nanos;
     private final Proposals proposals = new Proposals(
             (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
-            () -> nanos);
+            () -> nanos, (delayNanos, task) -> alarms.put(nanos + delayNanos, task), Duration.ofMillis(2));
+
+    @Test
+    void restsAfterABusyEntryUntilItsAlarmUnlessAWholeEntryWaits() {
+        for (int frame = 0; frame <= Proposals.BUSY_FRAMES; frame++)
+            offer(frame, 10, START);
+        proposals.settled();
+        proposals.settled();
+        offer(7, 10, START);
+        offer(8, 10, START);
+        assertThat(entries).hasSize(2);
+        assertThat(alarms).hasSize(1);
+        nanos = alarms.firstKey();
+        alarms.pollFirstEntry().getValue().run();
+        assertThat(entries.getLast()).containsExactly(7, 8);
+
+        for (int frame = 0; frame < Proposals.BUSY_FRAMES; frame++)
+            offer(frame, 10, START);
+        proposals.settled();
+        offer(9, Proposals.ENTRY_BYTES, START);
+        assertThat(entries.getLast()).containsExactly(9);
+    }
 
     @Test
     void proposesAtOnceWhenIdleAndGathersWhileBusyWithFinishingWorkFirst() {

@@ -57,8 +57,8 @@ final class LoadOptions {
     @Option(names = "--in-flight", paramLabel = "N", description = "The most payments outstanding. Default: 100000; flat out, 48 batches or 2000.")
     private @Nullable Integer inFlight;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for every four cores.")
-    private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4);
+    @Option(names = "--threads", paramLabel = "N", description = "Default: one for every three cores.")
+    private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
 
     @Option(names = "--connections", paramLabel = "N", description = "The most to each node. Default: 2048")
     private int connections = 2048;

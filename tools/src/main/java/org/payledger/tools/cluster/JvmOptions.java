@@ -12,6 +12,7 @@ public final class JvmOptions {
             -XX:+UseG1GC
             -XX:MaxGCPauseMillis=15
             -XX:+UseCompactObjectHeaders
+            -XX:+UseTransparentHugePages
             -XX:+ExitOnOutOfMemoryError
             -Dio.netty.leakDetection.level=disabled
             """;

@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.payledger.net.Gathering;
 
 /**
  * Keep-alive HTTP/1.1 connections from one event loop to every node of a cluster. Any thread may send; every callback
@@ -32,7 +32,7 @@ public final class LoadClient implements AutoCloseable {
     /** Returns daemon threads on which clients can run. The caller shuts them down. */
     public static EventLoopGroup newLoops(int threads) {
         return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("load", true),
-                NioIoHandler.newFactory());
+                Gathering.loops(Duration.ofMillis(1)));
     }
 
     public LoadClient(EventLoop loop, LoadSettings settings) {
