@@ -26,7 +26,7 @@ final class PaymentKeys implements AutoCloseable {
     private final LoadClient client;
 
     PaymentKeys(LoadSettings settings) {
-        client = new LoadClient(loops.next(), settings.withConnections(4, 128));
+        client = new LoadClient(loops.next(), settings.withConnections(32, 128));
     }
 
     /** The payment's id; empty if the key is unknown or was refused. */

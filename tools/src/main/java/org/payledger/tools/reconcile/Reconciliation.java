@@ -21,7 +21,7 @@ import org.payledger.tools.reconcile.Clue.Row;
 final class Reconciliation {
     private static final int MAX_LOADED_CLUES = 400_000;
     private static final int LOOK_UPS = 128;
-    private static final int KEY_LOOK_UPS = 1_024;
+    private static final int KEY_LOOK_UPS = 4_096;
     private static final int FEED_READERS = 8;
     /** Partitions are cut by time into about this many slices in all, so that a few shards still fill the readers. */
     private static final int SLICES = 64;
