@@ -31,5 +31,6 @@ public interface EventList {
     /** How long to wait before asking again, once a pass has caught up. */
     Duration pause();
 
-    CompletableFuture<Page> read(Window window, @Nullable String cursor);
+    /** Reads a page of at most {@code limit} events, which is from 100 to 1,000. */
+    CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit);
 }

@@ -12,9 +12,6 @@ import org.payledger.server.http.Fields;
 
 /** A list whose events are the ledger's own notifications, as the simulated processor serves it. */
 public record NativeEventList(Remote remote) implements EventList {
-    /** Small enough that a page does not hold up the payments behind it. */
-    private static final int PAGE_SIZE = 250;
-
     private record Event(Fields body) implements Listed {
         @Override
         public String id() {
@@ -38,8 +35,8 @@ public record NativeEventList(Remote remote) implements EventList {
     }
 
     @Override
-    public CompletableFuture<Page> read(Window window, @Nullable String cursor) {
-        return remote.get("/v1/events?limit=" + PAGE_SIZE + "&from=" + window.from() + "&to=" + window.to()
+    public CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit) {
+        return remote.get("/v1/events?limit=" + limit + "&from=" + window.from() + "&to=" + window.to()
                 + (window.undeliveredOnly() ? "&undelivered=true" : "")
                 + (cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8))).thenApply(Fields::parse)
                 .thenApply(page -> new Page(

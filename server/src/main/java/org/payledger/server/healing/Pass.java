@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class Pass implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Pass.class);
     private static final int FORMAT = 1;
+    /** A small page does not hold up the payments behind it. Pages grow by this for each second that a pass lags. */
+    private static final int SMALL_PAGE = 250;
+    private static final int LARGE_PAGE = 1_000;
     private static final int ATTEMPTS_PER_PAGE = 6;
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
     private static final Duration IDLE = Duration.ofSeconds(1);
@@ -171,7 +174,9 @@ final class Pass implements Runnable {
     private Page healPage(Window window, @Nullable String cursor) throws InterruptedException, ExecutionException {
         for (int attempt = 1;; attempt++) {
             try {
-                Page page = list.read(window, cursor).get();
+                Page page = list
+                        .read(window, cursor, Math.clamp(SMALL_PAGE * (horizon() - position), SMALL_PAGE, LARGE_PAGE))
+                        .get();
                 host.ledger().call(gateway -> CompletableFuture.allOf(
                         page.events().stream().map(event -> apply(event, gateway))
                                 .toArray(CompletableFuture<?>[]::new)))

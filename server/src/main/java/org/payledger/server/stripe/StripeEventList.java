@@ -33,7 +33,7 @@ record StripeEventList(Remote api, StripeEvents events, Executor thread) impleme
     }
 
     @Override
-    public CompletableFuture<Page> read(Window window, @Nullable String cursor) {
+    public CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit) {
         return api.get("/v1/events?limit=100&created%5Bgte%5D=" + window.from() + "&created%5Blt%5D=" + window.to()
                 + TYPES + (window.undeliveredOnly() ? "&delivery_success=false" : "")
                 + (cursor == null ? "" : "&starting_after=" + URLEncoder.encode(cursor, UTF_8)))

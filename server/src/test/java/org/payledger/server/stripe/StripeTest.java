@@ -246,7 +246,7 @@ class StripeTest {
 
     @Test
     void theListIsAskedForAsStripesLibraryWouldAsk() throws StripeException {
-        stripe.eventList(Runnable::run).orElseThrow().read(new EventList.Window(5, 9, true), "evt_1").join();
+        stripe.eventList(Runnable::run).orElseThrow().read(new EventList.Window(5, 9, true), "evt_1", 250).join();
         StripeClient.builder().setApiBase(api.url().toString()).setApiKey(FakeProcessor.API_KEY).build().v1().events()
                 .list(EventListParams.builder().setLimit(100L).setDeliverySuccess(false).setStartingAfter("evt_1")
                         .setCreated(EventListParams.Created.builder().setGte(5L).setLt(9L).build())
