@@ -13,9 +13,10 @@ trap 'kill -9 "${pids[@]}" $(jobs -p) 2>/dev/null || true; wait 2>/dev/null; rm 
 
 address() { echo "127.0.0.1:$((port + 2 * $1))"; }
 
-# Runs a node on its own cores, with 4 GiB.
+# Runs a node on its own cores, with the heap that it would have on 4 GiB.
 start() {
-  PAYLEDGER_JAVA_OPTS="-XX:MaxRAM=4g" taskset -c "$(($1 * cores))-$(($1 * cores + cores - 1))" \
+  PAYLEDGER_JAVA_OPTS="-XX:ActiveProcessorCount=$cores -Xms2g -Xmx2g" \
+    taskset -c "$(($1 * cores))-$(($1 * cores + cores - 1))" \
     "$payledger" node --dir "$dir/node-$1" >>"$dir/log-$1" 2>&1 &
   pids[$1]=$!
 }
@@ -90,7 +91,7 @@ grow)
   found 2
   load before --flat-out --in-flight 10000 --warm-up 20 --seconds 5
   report before
-  load growing --rate "${RATE:-3000}" --warm-up 2 --seconds 70
+  load growing --rate "${RATE:-5000}" --warm-up 2 --seconds 60
   measuring growing
   SECONDS=0
   "$payledger" cluster add --dir "$dir" $(for node in {3..11}; do address "$node"; done) >/dev/null

@@ -44,8 +44,8 @@ final class Authority {
     record Identity(String certificate, String key) {}
 
     private static final Duration LIFE = Duration.ofDays(3650);
-    /** Allows for machines whose clocks are behind. */
-    private static final Duration BACKDATED = Duration.ofDays(1);
+    /** A node whose clock has jumped back a year must still be able to connect, and so to learn the right time. */
+    private static final Duration BACKDATED = Duration.ofDays(400);
 
     private Authority() {}
 

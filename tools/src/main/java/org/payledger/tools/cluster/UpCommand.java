@@ -112,7 +112,7 @@ public final class UpCommand implements Callable<Integer> {
             List<ProcessHandle> running = new ArrayList<>();
             for (int node : directory.nodes())
                 PidFile.holder(directory.node(node)).ifPresent(running::add);
-            running.forEach(ProcessHandle::destroy);
+            LocalCluster.stop(running);
         } catch (IOException e) {
             spec.commandLine().getErr().println("Could not look for restarted nodes: " + e.getMessage());
         }

@@ -1,0 +1,76 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.net.Address;
+import org.payledger.net.CallFailed;
+import org.payledger.net.Lane;
+import org.payledger.net.NettyNetwork;
+import org.payledger.net.Service;
+import org.payledger.net.Tls;
+
+/** Mutual TLS with the certificates that {@code init} makes. Both ends always hold the peer secret. */
+class AuthorityTest {
+    private static final String HOST = "127.0.0.1";
+    private static final byte[] SECRET = {1, 2, 3};
+
+    @TempDir
+    private Path dir;
+    private final AtomicInteger handled = new AtomicInteger();
+
+    @Test
+    void nodesOfOneAuthorityTalk() throws IOException {
+        assertThat(call(identity("ours", HOST), identity("ours", HOST))).containsExactly(42);
+    }
+
+    @Test
+    void aCallerWithAnotherAuthoritysCertificateOrNoneIsRefused() throws IOException {
+        Tls answering = identity("ours", HOST);
+        assertRefused(identity("theirs", HOST), answering);
+        assertRefused(null, answering);
+    }
+
+    @Test
+    void aNodeWhoseCertificateNamesAnotherHostIsNotCalled() throws IOException {
+        assertRefused(identity("ours", HOST), identity("ours", "elsewhere.example"));
+    }
+
+    private void assertRefused(@Nullable Tls calling, Tls answering) {
+        assertThatThrownBy(() -> call(calling, answering)).isInstanceOfSatisfying(CallFailed.class,
+                failure -> assertThat(failure.reason()).isEqualTo(CallFailed.Reason.UNREACHABLE));
+        assertThat(handled).hasValue(0);
+    }
+
+    private byte[] call(@Nullable Tls calling, Tls answering) throws IOException {
+        try (var server = new NettyNetwork(1, SECRET, answering, _ -> null, 1)) {
+            server.serve(Service.SHARD, (_, request, responder) -> {
+                handled.incrementAndGet();
+                responder.reply(request);
+            });
+            int port = server.listen(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
+            try (var client = new NettyNetwork(0, SECRET, calling, _ -> new Address(HOST, port), 1)) {
+                return client.call(1, Service.SHARD, Lane.DATA, new byte[]{42}, 30_000).join();
+            }
+        }
+    }
+
+    /** A certificate from the named authority, for a node that trusts only "ours". */
+    private Tls identity(String authority, String host) throws IOException {
+        Path certificate = dir.resolve(authority + ".pem");
+        Path key = dir.resolve(authority + ".key");
+        if (!Files.exists(key)) Authority.create(certificate, key);
+        var identity = Authority.issue(certificate, key, host);
+        return Tls.load(dir.resolve("ours.pem"), Files.writeString(dir.resolve("node.pem"), identity.certificate()),
+                Files.writeString(dir.resolve("node.key"), identity.key()));
+    }
+}
