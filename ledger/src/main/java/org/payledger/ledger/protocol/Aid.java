@@ -8,9 +8,9 @@ import org.payledger.ledger.model.AccountKind;
 public sealed interface Aid {
     String account();
 
-    /** The home allows this shard to post to the account. */
+    /** The home allows one shard to post to the account. A command that follows a moved slot may bring it to another. */
     @Tag(1)
-    record Opening(String account, AccountKind kind, String currency, int era, long epoch) implements Aid {}
+    record Opening(String account, int shard, AccountKind kind, String currency, int era, long epoch) implements Aid {}
 
     /** The home says that there is no such account. */
     @Tag(2)

@@ -38,7 +38,9 @@ final class Spans {
         for (Aid aid : aids) {
             Account account = book.find(aid.account());
             switch (aid) {
-                case Aid.Opening opening -> open(account, opening);
+                case Aid.Opening opening -> {
+                    if (opening.shard() == territory.shard) open(account, opening);
+                }
                 case Aid.Yield yielded -> {
                     if (account != null && account.isHome()) receive(account, yielded.shard(), yielded.counters());
                 }
@@ -60,7 +62,7 @@ final class Spans {
                 ? new Link(shard, 1, Counters.ZERO, null)
                 : new Link(shard, old.epoch() + 1, old.counters(), null);
         book.setLink(home, link);
-        return new Reply.Aided(new Aid.Opening(id, home.kind, home.currency, link.counters().era(), link.epoch()));
+        return new Reply.Aided(new Aid.Opening(id, shard, home.kind, home.currency, link.counters().era(), link.epoch()));
     }
 
     Reply gather(Command.Gather gather) {

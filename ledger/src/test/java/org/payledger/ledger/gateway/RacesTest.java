@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.AccountDefinition;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -81,6 +83,23 @@ final class RacesTest extends LedgerScript {
         release.run();
         value(world.await(late));
         assertThat(balance(shop)).isEqualTo(110);
+    }
+
+    @Test
+    void anOpeningIsOfNoUseToTheShardThatTheSlotHasMovedTo() {
+        String fresh = on(1, "fresh");
+        int slot = SlotMap.slotOf(fresh);
+        int fundingHome = SlotMap.even(4).shardOf(SlotMap.slotOf("funding:EUR"));
+        int target = fundingHome == 2 ? 3 : 2;
+        assertThat(fundingHome).isNotEqualTo(1);
+        CompletableFuture<Runnable> opening = port.hold(1,
+                message -> message instanceof Command.Create create && !create.aids().isEmpty());
+        var created = slow.createAccount(new AccountDefinition(fresh, AccountKind.CUSTOMER, "EUR", 70, 0));
+        Runnable release = world.await(opening);
+        world.await(gateway.moveSlots(slot, slot + 1, target));
+        release.run();
+        world.await(created);
+        assertThat(List.of(balance(fresh), balance("funding:EUR"))).containsExactly(70L, -70L);
     }
 
     @Test
