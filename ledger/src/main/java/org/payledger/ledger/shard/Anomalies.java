@@ -95,6 +95,7 @@ final class Anomalies {
     }
 
     Reply flagOverdue(Command.FlagOverdue command) {
+        if (command.upTo() > journal.lastPosition()) return Reply.ABSENT;
         for (long position : command.positions()) {
             Recorded payment = journal.read(position);
             if (isPending(payment)) raise(Anomaly.Kind.PENDING_TOO_LONG, ids.format(payment), OVERDUE);

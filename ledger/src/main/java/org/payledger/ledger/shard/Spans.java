@@ -77,7 +77,8 @@ final class Spans {
     Reply ask(Command.Ask ask) {
         admit(ask.aids());
         Need need = ask.need();
-        Account home = book.get(need.account());
+        Account home = book.find(need.account());
+        if (home == null) return Reply.LATER;
         Link link = receive(home, ask.shard(), need.counters());
         if (link == null || link.frozen() != null || link.counters().era() != need.counters().era()) return Reply.LATER;
         if (!need.forced()) postings.repay(home);
@@ -103,7 +104,8 @@ final class Spans {
 
     Reply repay(Command.Repay repay) {
         admit(repay.aids());
-        Account home = book.get(repay.account());
+        Account home = book.find(repay.account());
+        if (home == null) return Reply.ABSENT;
         postings.repay(home);
         boolean worthGathering = home.debt().signum() > 0 && home.atHome().activeLinks() > 0 && repay.aids().isEmpty();
         return worthGathering
@@ -123,7 +125,8 @@ final class Spans {
 
     /** Succeeds only if the home has neither reopened the part nor given it rights since it retired. */
     Reply freeze(String id, Reply.Part part) {
-        Account home = book.get(id);
+        Account home = book.find(id);
+        if (home == null) return Reply.ABSENT;
         Link link = receive(home, part.shard(), part.counters());
         if (link == null || link.epoch() != part.epoch() || !link.counters().equals(part.counters().mirrored())) {
             return Reply.ABSENT;
@@ -134,7 +137,8 @@ final class Spans {
     }
 
     Reply rest(String id, long epoch) {
-        Account part = book.get(id);
+        Account part = book.find(id);
+        if (part == null) return Reply.ABSENT;
         if (part.role instanceof AccountRow.Away(AccountRow.Phase phase, long current, long since)
                 && phase == AccountRow.Phase.RETIRING && current == epoch) {
             part.role = new AccountRow.Away(AccountRow.Phase.RETIRED, epoch, since);

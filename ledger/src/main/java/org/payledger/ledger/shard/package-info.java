@@ -5,5 +5,8 @@
  * <p>Invariants: every transaction, and so the sum of all stored balances, is zero in each currency; no part's rights
  * are negative, unless the account is unlimited; a key has at most one result for each claim; a shard acts as a home
  * or claims keys only for slots that it owns.
+ *
+ * <p>No command may throw because of what it says, since every replica would replay it for ever. After a forced quorum,
+ * even a command from another shard may name something that this shard has lost.
  */
 package org.payledger.ledger.shard;
