@@ -168,7 +168,9 @@ paths:
     post:
       operationId: createRefund
       summary: Refund all or part of a payment
-      description: The processor's later notice of the same refund id moves nothing again.
+      description: >-
+        The processor's notice of the same refund id, earlier or later, moves nothing again. A second request with that
+        id is `refund_exists`. A payment that has 1,000 refunds and disputes is `too_many_refunds`.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:
@@ -1160,5 +1162,5 @@ components:
                  api_key_not_found, verification_not_found,
                  currency_mismatch, wrong_account_kind, idempotency_key_expired,
                  idempotency_key_reused, account_exists, already_reversed, not_reversible, refund_exceeds_payment,
-                 refund_exists, hold_ended, capture_exceeds_hold, last_admin_key, too_many_api_keys, overloaded,
-                 unavailable]
+                 refund_exists, too_many_refunds, hold_ended, capture_exceeds_hold, last_admin_key, too_many_api_keys,
+                 overloaded, unavailable]

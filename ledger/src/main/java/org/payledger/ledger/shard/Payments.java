@@ -60,13 +60,24 @@ final class Payments {
         PaymentTerms terms = PaymentTerms.of(payment.recorded());
         Facts facts = payment.facts();
         Fact known = facts.partOf(fact);
-        if (known != null && !known.equals(fact)) return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        // The processor's notice of a refund may come before the request for it.
+        if (known != null && (!known.equals(fact) || wasRequested(payment, id))) {
+            return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+        }
+        if (known == null && facts.parts().size() >= Order.Refund.MAX_PER_PAYMENT) {
+            return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
+        }
         if (known == null
                 && (facts.status() == Facts.Status.FAILED || order.amount() > terms.amount() - facts.claimed())) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
         return advance(payment, fact, account -> !account.equals(terms.merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), command.aids());
+    }
+
+    private boolean wasRequested(Tracked payment, String refund) {
+        return journal.timeline(payment.recorded()).stream()
+                .anyMatch(later -> later.cause() instanceof Cause.Refund asked && asked.refund().equals(refund));
     }
 
     private Reply advance(Tracked payment, Fact fact, Predicate<String> forced, Function<Cause.Earlier, Cause> cause,

@@ -89,6 +89,16 @@ final class OrdersTest extends LedgerScript {
     }
 
     @Test
+    void aRefundsIdIsUsedByOneRequestEvenIfItsNoticeCameFirst() {
+        Recorded paid = applied(payment(ann, shop, 100, 0));
+        notify(paid, Fact.Type.REFUND_SUCCEEDED, "re_1", 30);
+        Order refund = new Order.Refund(paid.id(), "re_1", 30, Metadata.NONE);
+        applied(refund);
+        assertThat(reason(submit(refund))).isEqualTo(Refusal.Reason.REFUND_EXISTS);
+        assertThat(balance(shop)).isEqualTo(70);
+    }
+
+    @Test
     void aMerchantsRefundMustFitAndItsNoticeMovesNothing() {
         Recorded paid = applied(payment(ann, shop, 100, 0));
         applied(new Order.Refund(paid.id(), "re_1", 60, Metadata.NONE));

@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.http.Problem;
 
@@ -32,6 +33,7 @@ final class Refusals {
             case CAPTURE_EXCEEDS_HOLD -> "amount is more than the hold";
             case REFUND_EXCEEDS_PAYMENT -> "amount is more than what is left of the payment";
             case REFUND_EXISTS -> "the payment already has a refund with this id";
+            case TOO_MANY_REFUNDS -> "the payment has " + Order.Refund.MAX_PER_PAYMENT + " refunds and disputes already";
             case NOT_REVERSIBLE -> "only a transfer or a transaction of several legs can be reversed";
             case ALREADY_REVERSED -> "the transaction has been reversed already";
         };
