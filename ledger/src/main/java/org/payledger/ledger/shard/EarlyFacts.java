@@ -32,11 +32,13 @@ final class EarlyFacts {
 
     void park(byte[] row, Parked more) {
         Parked parked = rows.get(row);
-        if (parked == null) header.parkedKeys++;
-        Parked next = parked == null
-                ? more
-                : new Parked(parked.key(), parked.since(), union(parked.facts(), more.facts()));
-        if (!next.equals(parked)) rows.put(row, next);
+        if (parked == null) {
+            header.parkedKeys++;
+            rows.put(row, more);
+        } else if (!parked.facts().containsAll(more.facts())) {
+            rows.put(row, new Parked(parked.key(), Math.max(parked.since(), more.since()),
+                    union(parked.facts(), more.facts())));
+        }
     }
 
     void unpark(byte[] row, List<Fact> facts, boolean unmatched) {
