@@ -792,7 +792,11 @@ components:
     from: {name: from, in: query, description: Only what came after this time., schema: {$ref: '#/components/schemas/Time'}}
     to: {name: to, in: query, description: Only what came up to this time. Defaults to now., schema: {$ref: '#/components/schemas/Time'}}
     cursor: {name: cursor, in: query, description: The `next_cursor` of the page before., schema: {type: string}}
-    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    limit:
+      name: limit
+      in: query
+      description: A page may be shorter, even empty, and still not be the last. Go on until `next_cursor` is null.
+      schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
     Idempotency-Key:
       name: Idempotency-Key
       in: header

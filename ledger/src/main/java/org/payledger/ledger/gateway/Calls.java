@@ -149,6 +149,7 @@ final class Calls {
         Decoder in = new Decoder(frame);
         clock = Math.max(clock, Frames.open(in));
         for (CompletableFuture<Reply> reply : waiting) {
+            if (!in.hasMore()) throw new Unavailable("the answers were too large to be sent together", true);
             reply.complete(Frames.REPLIES.read(in));
         }
     }

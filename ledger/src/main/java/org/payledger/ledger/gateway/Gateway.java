@@ -28,7 +28,7 @@ import org.payledger.ledger.protocol.Reply;
 /**
  * The ledger's operations. A future fails with {@link Unavailable} when the outcome is unknown, and with
  * {@link Invalid} for a bad cursor or time. Callers check the syntax of ids and that currencies exist. A page's
- * {@code limit} is at least 1.
+ * {@code limit} is at least 1, and a page that is not the last may be short.
  */
 public final class Gateway {
     private static final int REGISTERS_SHARD = 0;
@@ -158,7 +158,7 @@ public final class Gateway {
         return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, false));
     }
 
-    /** The payments on the account's statement, as they are now. A page that is not the last may be short. */
+    /** The account's payments, as they are now. */
     public CompletableFuture<Optional<Page<Tracked>>> payments(String id, @Nullable Long from, @Nullable Long to,
             @Nullable String cursor, int limit) {
         return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, true)).thenCompose(statement -> {

@@ -34,8 +34,12 @@ final class Listings {
                 : Cursors.parse(FeedCursor.class, cursor);
         Cursors.check(start.shard == shard && start.position >= 0);
         return calls.read(shard, new Query.Records(start.position, start.time, limit)).thenApply(reply -> {
-            List<Recorded> found = ((Reply.Transactions) reply).transactions();
-            FeedCursor next = found.isEmpty() ? start : new FeedCursor(shard, found.getLast().position(), 0);
+            if (!(reply instanceof Reply.Transactions(List<Recorded> found, _))) {
+                throw new Invalid("cursor follows a transaction that was lost in a restore or a forced quorum");
+            }
+            FeedCursor next = found.isEmpty()
+                    ? start
+                    : new FeedCursor(shard, found.getLast().position(), found.getLast().time());
             return new Page<>(found, Cursors.format(FeedCursor.class, next));
         });
     }

@@ -2,6 +2,7 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Predicate;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,8 +19,6 @@ import org.payledger.ledger.protocol.Reply;
 final class Statements {
     private static final Comparator<Recorded> ORDER = Comparator.comparingLong(Recorded::time)
             .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
-    /** A filtered page ends early after this many rounds, so that its cost is bounded. */
-    private static final int MAX_FILTERED_ROUNDS = 16;
 
     /** The range's end and balances, and the last entry that has been looked at. */
     private record Cursor(String account, long asOf, BigInteger opening, BigInteger closing, long time, int shard,
@@ -75,45 +74,19 @@ final class Statements {
                 view.links().stream().filter(link -> link.frozen() == null || link.frozen().time() >= from.time)
                         .forEach(link -> shards.add(link.shard()));
             });
-            return fill(from, shards, request, new ArrayList<>(), 1);
+            Predicate<Recorded> wanted = request.paymentsOnly
+                    ? row -> row.cause() instanceof Cause.Payment
+                    : row -> row.transaction().entryOf(from.account).amount() != 0;
+            return new Merge<Recorded>(
+                    (shard, last, count) -> entries(shard, last == null ? from : from.after(last), count), ORDER,
+                    wanted, last -> Cursors.format(Cursor.class, from.after(last)), request.limit).page(shards);
         }).thenApply(page -> Optional.of(new Statement(from.asOf, from.opening, from.closing, page)));
     }
 
-    /**
-     * Asks each part for twice its share of the page, takes what comes before the first point where a part may have
-     * more, and repeats. It looks one entry beyond the page, to tell whether this is the last.
-     */
-    private CompletableFuture<Page<Recorded>> fill(Cursor from, List<Integer> shards, Request request,
-            List<Recorded> page, int round) {
-        int lacking = request.limit + 1 - (request.paymentsOnly ? 0 : page.size());
-        int each = Math.min(lacking, 2 * round * lacking / Math.max(1, shards.size()) + 1);
-        return Futures.all(shards, shard -> calls.read(shard, new Query.Entries(from.account, from.time,
-                shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0, from.asOf, each))
-                .thenApply(reply -> ((Reply.Transactions) reply).transactions())).thenCompose(parts -> {
-                    Optional<Recorded> horizon = parts.stream().filter(part -> part.size() == each).map(List::getLast)
-                            .min(ORDER);
-                    List<Recorded> merged = parts.stream().flatMap(List::stream)
-                            .filter(next -> horizon.isEmpty() || ORDER.compare(next, horizon.get()) <= 0).sorted(ORDER)
-                            .toList();
-                    Cursor at = from;
-                    for (Recorded next : merged) {
-                        if (!request.paymentsOnly || next.cause() instanceof Cause.Payment) {
-                            if (page.size() == request.limit) return more(page, at);
-                            page.add(next);
-                        }
-                        at = at.after(next);
-                    }
-                    if (horizon.isEmpty()) return completedFuture(new Page<>(page, null));
-                    if (request.paymentsOnly && round == MAX_FILTERED_ROUNDS) return more(page, at);
-                    Recorded last = horizon.get();
-                    List<Integer> unfinished = parts.stream()
-                            .filter(part -> !part.isEmpty() && ORDER.compare(part.getLast(), last) >= 0)
-                            .map(part -> part.getLast().shard()).toList();
-                    return fill(at, unfinished, request, page, round + 1);
-                });
-    }
-
-    private static CompletableFuture<Page<Recorded>> more(List<Recorded> page, Cursor at) {
-        return completedFuture(new Page<>(page, Cursors.format(Cursor.class, at)));
+    private CompletableFuture<Merge.Slice<Recorded>> entries(int shard, Cursor from, int count) {
+        long position = shard == from.shard ? from.position : shard < from.shard ? Long.MAX_VALUE : 0;
+        return calls.read(shard, new Query.Entries(from.account, from.time, position, from.asOf, count))
+                .thenApply(Reply.Transactions.class::cast)
+                .thenApply(reply -> new Merge.Slice<>(shard, reply.transactions(), reply.full()));
     }
 }

@@ -15,7 +15,10 @@ public sealed interface Cause {
 
     /** Entries: customer, merchant, fees. See {@link PaymentTerms}. */
     @Tag(2)
-    record Payment(Metadata metadata, @Nullable Earlier hold) implements Cause {}
+    record Payment(Metadata metadata, @Nullable Earlier hold) implements Cause {
+        /** The index of the merchant's entry. */
+        public static final int MERCHANT = 1;
+    }
 
     /** Entries: from, to. */
     @Tag(3)

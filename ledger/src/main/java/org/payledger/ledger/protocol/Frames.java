@@ -15,6 +15,11 @@ public final class Frames {
     public static final Codec<Query> QUERIES = Codec.of(Query.class);
     public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 
+    /** Once a frame of replies has this size, it leaves out the rest, whose outcome is then unknown to their callers. */
+    public static final int FULL_REPLY_BYTES = 16 << 20;
+    /** A page of rows ends early once it has this size. */
+    public static final int FULL_PAGE_BYTES = 512 << 10;
+
     private static final int VERSION = 1;
 
     private Frames() {}

@@ -39,7 +39,7 @@ public sealed interface Query {
     @Tag(5)
     record Entries(String account, long afterTime, long afterPosition, long asOf, int limit) implements Query {}
 
-    /** The transactions that follow both a position and a time. */
+    /** The transactions that follow the one with this position and time, or with position 0 the time alone. */
     @Tag(6)
     record Records(long afterPosition, long afterTime, int limit) implements Query {}
 

@@ -88,8 +88,9 @@ public sealed interface Reply {
     @Tag(18)
     record Amount(BigInteger amount) implements Reply {}
 
+    /** @param full whether the page was ended by its limit or its size, so that more may follow */
     @Tag(19)
-    record Transactions(List<Recorded> transactions) implements Reply {}
+    record Transactions(List<Recorded> transactions, boolean full) implements Reply {}
 
     @Tag(20)
     record Found(Tracked tracked) implements Reply {}

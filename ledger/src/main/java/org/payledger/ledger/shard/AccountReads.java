@@ -47,7 +47,7 @@ final class AccountReads {
 
     Reply entries(Query.Entries query) {
         Account part = book.find(query.account());
-        return new Reply.Transactions(part == null ? List.of() : history.entries(part, query));
+        return part == null ? new Reply.Transactions(List.of(), false) : history.entries(part, query);
     }
 
     private @Nullable HomeView view(Account home, long asOf) {

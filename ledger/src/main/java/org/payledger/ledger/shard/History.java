@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -47,20 +48,20 @@ final class History {
         return balance;
     }
 
-    List<Recorded> entries(Account account, Query.Entries query) {
+    Reply entries(Account account, Query.Entries query) {
         long afterPosition = Math.min(query.afterPosition(), LAST_POSITION);
-        List<Recorded> found = new ArrayList<>();
+        TransactionPage page = new TransactionPage(query.limit());
         long walked = 0;
         for (Mark mark : marksAfter(account, query.afterTime(), afterPosition, query.limit() / ENTRIES_PER_MARK + 2)) {
             for (Recorded next : walkBack(account.id, mark.position, walked, recorded -> recorded.time() > query
                     .afterTime() || (recorded.time() == query.afterTime() && recorded.position() > afterPosition))) {
-                if (next.time() > query.asOf()) return found;
-                found.add(next);
-                if (found.size() == query.limit()) return found;
+                if (next.time() > query.asOf()) return page.reply();
+                page.add(next);
+                if (page.full()) return page.reply();
             }
             walked = mark.position;
         }
-        return found;
+        return page.reply();
     }
 
     /** Up to {@code count} marks from a moment on. The latest entry serves as the last mark. */

@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -102,21 +103,28 @@ final class Journal {
         return timeline;
     }
 
-    List<Recorded> after(long afterPosition, long afterTime, int limit) {
-        long low = Math.min(afterPosition, lastPosition());
-        for (long high = afterTime > 0 ? lastPosition() : low; low < high;) {
+    /** Replies that the place is absent if a restore or a forced quorum has lost it. */
+    Reply after(long position, long time, int limit) {
+        if (position > lastPosition() || (position > 0 && read(position).time() != time)) return Reply.ABSENT;
+        TransactionPage page = new TransactionPage(limit);
+        for (long at = position > 0 ? position : lastUpTo(time); at < lastPosition() && !page.full(); at++) {
+            Recorded recorded = read(at + 1);
+            if (!(recorded.cause() instanceof Cause.Seal)) page.add(recorded);
+        }
+        return page.reply();
+    }
+
+    /** The position of the last record that is not later than a time, or 0. */
+    private long lastUpTo(long time) {
+        long low = 0;
+        for (long high = lastPosition(); low < high;) {
             long middle = (low + high + 1) >>> 1;
-            if (read(middle).time() <= afterTime) {
+            if (read(middle).time() <= time) {
                 low = middle;
             } else {
                 high = middle - 1;
             }
         }
-        List<Recorded> records = new ArrayList<>();
-        for (long position = low + 1; position <= lastPosition() && records.size() < limit; position++) {
-            Recorded recorded = read(position);
-            if (!(recorded.cause() instanceof Cause.Seal)) records.add(recorded);
-        }
-        return records;
+        return low;
     }
 }

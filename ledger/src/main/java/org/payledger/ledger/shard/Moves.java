@@ -83,7 +83,7 @@ final class Moves {
     }
 
     Reply claims(Move move, byte[] cursor) {
-        Rows.Page<Claim> page = page(keys.claims, move, cursor, ROWS_PER_STEP);
+        Rows.Page<Claim> page = page(keys.claims, move, cursor);
         return new Reply.Parcels(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value())),
                 page.next());
     }
@@ -92,12 +92,16 @@ final class Moves {
         if (territory.owns(move.from())) {
             territory.reassign(move);
             // These stay here too, since this may also be the shard that executes their key.
-            for (Rows.Row<Parked> row : page(early.rows, move, RowKeys.FIRST, Integer.MAX_VALUE - 1).rows()) {
-                keep('p', row.key(), new Parcel.OfParked(RowKeys.keyOf(row.key()), row.value()));
-            }
+            byte[] next = RowKeys.FIRST;
+            do {
+                Rows.Page<Parked> parked = page(early.rows, move, next);
+                parked.rows().forEach(
+                        row -> keep('p', row.key(), new Parcel.OfParked(RowKeys.keyOf(row.key()), row.value())));
+                next = parked.next();
+            } while (next.length > 0);
         }
         book.save();
-        Rows.Page<AccountRow> page = page(book.rows, move, cursor, ROWS_PER_STEP);
+        Rows.Page<AccountRow> page = page(book.rows, move, cursor);
         for (Rows.Row<AccountRow> row : page.rows()) {
             Account account = book.get(RowKeys.accountOf(row.key()));
             if (account.isHome()) keep('h', row.key(), demote(account));
@@ -180,8 +184,8 @@ final class Moves {
                 ROWS_PER_STEP);
     }
 
-    private static <V> Rows.Page<V> page(Rows<V> rows, Move move, byte[] cursor, int limit) {
+    private static <V> Rows.Page<V> page(Rows<V> rows, Move move, byte[] cursor) {
         return rows.page(cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
-                key -> move.covers(RowKeys.slotOf(key)), limit);
+                key -> move.covers(RowKeys.slotOf(key)), ROWS_PER_STEP);
     }
 }

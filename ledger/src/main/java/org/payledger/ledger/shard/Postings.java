@@ -128,12 +128,12 @@ final class Postings {
         for (int i = 0; i < entries.length; i++) {
             Leg leg = legs.get(i);
             accounts[i] = book.get(leg.account());
-            long back = accounts[i].lastPosition == 0 || leg.amount() == 0 ? 0 : position - accounts[i].lastPosition;
-            entries[i] = new Entry(leg.account(), leg.currency(), leg.amount(), back);
+            long last = inHistory(cause, i, leg) ? accounts[i].lastPosition : 0;
+            entries[i] = new Entry(leg.account(), leg.currency(), leg.amount(), last == 0 ? 0 : position - last);
         }
         Recorded recorded = journal.append(cause, List.of(entries));
         for (int i = 0; i < entries.length; i++) {
-            if (entries[i].amount() == 0) continue;
+            if (!inHistory(cause, i, legs.get(i))) continue;
             accounts[i].sums = accounts[i].sums.post(entries[i].amount());
             history.extend(accounts[i], position, recorded.time());
         }
@@ -174,6 +174,11 @@ final class Postings {
     static boolean provenShort(List<Aid> aids, String account, long debit) {
         return aids.stream().anyMatch(aid -> aid instanceof Aid.Bound bound && bound.account().equals(account)
                 && bound.atMost().compareTo(BigInteger.valueOf(debit)) < 0);
+    }
+
+    /** See {@link Entry}. */
+    private static boolean inHistory(Cause cause, int index, Leg leg) {
+        return leg.amount() != 0 || (index == Cause.Payment.MERCHANT && cause instanceof Cause.Payment);
     }
 
     private static boolean granted(List<Aid> aids, String account) {

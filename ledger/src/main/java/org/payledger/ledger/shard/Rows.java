@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -41,11 +42,20 @@ record Rows<V>(Store store, Table table, Codec<V> codec) {
         store.delete(table, key);
     }
 
-    /** Up to {@code limit} rows, from a key to the first that is not {@code within}. */
+    /** Up to {@code limit} rows, or fewer large ones, from a key to the first that is not {@code within}. */
     Page<V> page(byte[] from, Predicate<byte[]> within, int limit) {
         List<Row<V>> rows = new ArrayList<>();
-        store.scan(table, from, (key, value) -> within.test(key) && rows.add(new Row<>(key, codec.decode(value)))
-                && rows.size() <= limit);
-        return new Page<>(rows, rows.size() > limit ? rows.removeLast().key : RowKeys.FIRST);
+        byte[][] next = {RowKeys.FIRST};
+        int[] bytes = {0};
+        store.scan(table, from, (key, value) -> {
+            if (!within.test(key)) return false;
+            if (rows.size() == limit || bytes[0] >= Frames.FULL_PAGE_BYTES) {
+                next[0] = key;
+                return false;
+            }
+            bytes[0] += value.length;
+            return rows.add(new Row<>(key, codec.decode(value)));
+        });
+        return new Page<>(rows, next[0]);
     }
 }

@@ -105,7 +105,7 @@ public final class Shard {
         while (in.hasMore()) {
             for (Command command : lookahead.next(in)) {
                 Reply answer = resends.next(apply(command));
-                if (reply) Frames.REPLIES.write(replies, answer);
+                if (reply && replies.size() < Frames.FULL_REPLY_BYTES) Frames.REPLIES.write(replies, answer);
             }
         }
         return reply ? Frames.finish(replies, header.clock) : NO_REPLY;
@@ -125,7 +125,7 @@ public final class Shard {
         Decoder in = new Decoder(frame);
         Frames.open(in);
         Frames.start(replies);
-        while (in.hasMore()) {
+        while (in.hasMore() && replies.size() < Frames.FULL_REPLY_BYTES) {
             Query query = Frames.QUERIES.read(in);
             Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : answer(query));
         }
@@ -239,11 +239,10 @@ public final class Shard {
             case Query.BalanceAt(String id, long asOf) -> accounts.balanceAt(id, asOf);
             case Query.Homes homes -> accounts.homes(homes);
             case Query.Entries entries -> accounts.entries(entries);
-            case Query.Records(long position, long time, int limit) ->
-                new Reply.Transactions(journal.after(position, time, limit));
+            case Query.Records(long position, long time, int limit) -> journal.after(position, time, limit);
             case Query.Timeline(TransactionId id) -> {
                 Recorded found = journal.find(id);
-                yield new Reply.Transactions(found == null ? List.of() : journal.timeline(found));
+                yield new Reply.Transactions(found == null ? List.of() : journal.timeline(found), false);
             }
             case Query.Status _ -> new Reply.Status(status());
             case Query.Anomalies list -> anomalies.list(list);

@@ -62,7 +62,8 @@ final class Spans {
                 ? new Link(shard, 1, Counters.ZERO, null)
                 : new Link(shard, old.epoch() + 1, old.counters(), null);
         book.setLink(home, link);
-        return new Reply.Aided(new Aid.Opening(id, shard, home.kind, home.currency, link.counters().era(), link.epoch()));
+        return new Reply.Aided(
+                new Aid.Opening(id, shard, home.kind, home.currency, link.counters().era(), link.epoch()));
     }
 
     Reply gather(Command.Gather gather) {

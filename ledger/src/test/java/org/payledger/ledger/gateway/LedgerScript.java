@@ -2,9 +2,13 @@ package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
@@ -96,6 +100,18 @@ abstract class LedgerScript {
     List<Anomaly.Kind> openAnomalies() {
         return world.await(gateway.anomalies(true, null, 100)).data().stream().map(listed -> listed.anomaly().kind())
                 .toList();
+    }
+
+    /** Every row of a listing. */
+    <T> List<T> all(Function<@Nullable String, CompletableFuture<Page<T>>> listing) {
+        List<T> rows = new ArrayList<>();
+        String cursor = null;
+        do {
+            Page<T> page = world.await(listing.apply(cursor));
+            rows.addAll(page.data());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return rows;
     }
 
     /** Lets time pass, then runs every janitor often enough to go round. */

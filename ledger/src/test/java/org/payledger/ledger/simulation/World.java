@@ -19,6 +19,8 @@ import org.payledger.ledger.shard.Shard;
 public final class World {
     private static final long TIMEOUT_MICROS = 150_000;
     private static final long LATEST_MICROS = 4_000_000;
+    /** The real network refuses a larger reply. */
+    private static final int MAX_MESSAGE_BYTES = 32 << 20;
 
     final Scheduler scheduler = new Scheduler();
     final SplittableRandom random;
@@ -42,7 +44,7 @@ public final class World {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             transmit(() -> shards.get(shard).receive(access, frame, answer -> {
                 trace = Hashes.mix(trace + scheduler.now() + Arrays.hashCode(answer));
-                transmit(whileAlive(() -> reply.complete(answer)));
+                if (answer.length <= MAX_MESSAGE_BYTES) transmit(whileAlive(() -> reply.complete(answer)));
             }));
             scheduler.after(TIMEOUT_MICROS, whileAlive(() -> {
                 if (!reply.isDone()) reply.completeExceptionally(new Unavailable("timed out", false));

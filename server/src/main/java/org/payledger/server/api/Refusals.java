@@ -33,7 +33,8 @@ final class Refusals {
             case CAPTURE_EXCEEDS_HOLD -> "amount is more than the hold";
             case REFUND_EXCEEDS_PAYMENT -> "amount is more than what is left of the payment";
             case REFUND_EXISTS -> "the payment already has a refund with this id";
-            case TOO_MANY_REFUNDS -> "the payment has " + Order.Refund.MAX_PER_PAYMENT + " refunds and disputes already";
+            case TOO_MANY_REFUNDS ->
+                "the payment has " + Order.Refund.MAX_PER_PAYMENT + " refunds and disputes already";
             case NOT_REVERSIBLE -> "only a transfer or a transaction of several legs can be reversed";
             case ALREADY_REVERSED -> "the transaction has been reversed already";
         };

@@ -113,7 +113,8 @@ final class JournalReader {
         for (int i = 0; i < entries.size(); i++) {
             Entry entry = entries.get(i);
             if (i == 0 || !entry.currency().equals(entries.get(i - 1).currency())) checkSum(recorded, entry.currency());
-            if (entry.amount() == 0) continue;
+            boolean merchants = i == Cause.Payment.MERCHANT && recorded.cause() instanceof Cause.Payment;
+            if (entry.amount() == 0 && !merchants) continue;
             sink.add(entry.account(), entry.currency(), entry.amount() > 0 ? Figure.CREDITS : Figure.DEBITS,
                     entry.amount() > 0 ? entry.amount() : -entry.amount());
             sink.add(entry.account(), entry.currency(), Figure.LAST_POSITION,

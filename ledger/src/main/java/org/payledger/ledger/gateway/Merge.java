@@ -1,0 +1,61 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one page from the ordered rows of several shards. It asks each for twice its share of the page, takes what
+ * comes before the first point where a shard may have more, and repeats. It looks one row beyond the page, to tell
+ * whether this is the last.
+ *
+ * @param wanted the rows that belong on the page; the others are passed over
+ * @param cursorAfter the cursor that goes on after a row
+ */
+record Merge<T>(Source<T> source, Comparator<T> order, Predicate<T> wanted, Function<T, String> cursorAfter,
+        int limit) {
+    /** A page ends early after this many rounds, so that its cost and size are bounded. */
+    private static final int MAX_ROUNDS = 16;
+
+    /** @param full whether the shard may have more; if so, there is at least one row */
+    record Slice<T>(int shard, List<T> rows, boolean full) {}
+
+    @FunctionalInterface
+    interface Source<T> {
+        /** Reads up to {@code count} of a shard's rows that follow a row, or else the start of the page. */
+        CompletableFuture<Slice<T>> read(int shard, @Nullable T after, int count);
+    }
+
+    CompletableFuture<Page<T>> page(List<Integer> shards) {
+        return fill(shards, null, new ArrayList<>(), 1);
+    }
+
+    private CompletableFuture<Page<T>> fill(List<Integer> shards, @Nullable T after, List<T> page, int round) {
+        int each = Math.min(limit + 1, 2 * round * (limit + 1 - page.size()) / Math.max(1, shards.size()) + 1);
+        return Futures.all(shards, shard -> source.read(shard, after, each)).thenCompose(slices -> {
+            Optional<T> horizon = slices.stream().filter(Slice::full).map(slice -> slice.rows().getLast()).min(order);
+            List<T> merged = slices.stream().flatMap(slice -> slice.rows().stream())
+                    .filter(row -> horizon.isEmpty() || order.compare(row, horizon.get()) <= 0).filter(wanted)
+                    .sorted(order).toList();
+            for (T row : merged) {
+                if (page.size() == limit) return completedFuture(new Page<>(page, cursorAfter.apply(page.getLast())));
+                page.add(row);
+            }
+            if (horizon.isEmpty() || round == MAX_ROUNDS) {
+                return completedFuture(new Page<>(page, horizon.map(cursorAfter).orElse(null)));
+            }
+            T last = horizon.get();
+            List<Integer> unfinished = slices.stream()
+                    .filter(slice -> !slice.rows().isEmpty() && order.compare(slice.rows().getLast(), last) >= 0)
+                    .map(Slice::shard).toList();
+            return fill(unfinished, last, page, round + 1);
+        });
+    }
+}

@@ -1,0 +1,44 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.simulation.World;
+
+final class ListingsTest extends LedgerScript {
+    private final String ann = customer(0, 1000);
+    private final String shop = merchant(2);
+
+    @Test
+    void aPaymentThatIsAllFeeIsAmongItsMerchantsPaymentsButOnNoStatement() {
+        List<Recorded> paid = List.of(applied(payment(ann, shop, 10, 10)), applied(payment(ann, shop, 10, 1)),
+                applied(payment(ann, shop, 5, 5)));
+        assertThat(all(cursor -> gateway.payments(shop, null, null, cursor, 2).thenApply(Optional::orElseThrow)))
+                .extracting(Tracked::recorded).isEqualTo(paid);
+        assertThat(world.await(gateway.statement(shop, null, null, null, 1)).orElseThrow().page())
+                .isEqualTo(new Page<>(List.of(paid.get(1)), null));
+    }
+
+    @Test
+    void aFeedCursorFromBeyondARestoredBackupIsRefusedAndSkipsNothing() {
+        applied(payment(ann, shop, 10, 1));
+        String cursor = world.await(gateway.feed(0, null, null, 100)).nextCursor();
+
+        World restored = new World(2, LedgerRules.defaults(1), 4, 0);
+        Gateway later = restored.newGateway();
+        restored.pass(DAY);
+        for (int i = 0; i < 5; i++) {
+            assertThatThrownBy(() -> restored.await(later.feed(0, null, cursor, 100))).isInstanceOf(Invalid.class);
+            restored.await(
+                    later.createAccount(new AccountDefinition(on(0, i + "-"), AccountKind.CUSTOMER, USD, 1, 0)));
+        }
+    }
+}
