@@ -452,7 +452,7 @@ paths:
   /v1/exceptions:
     get:
       operationId: listExceptions
-      summary: List the matters that need an operator
+      summary: List the matters that need an operator, oldest first
       parameters:
         - {name: status, in: query, schema: {enum: [open, closed], default: open}}
         - $ref: '#/components/parameters/cursor'

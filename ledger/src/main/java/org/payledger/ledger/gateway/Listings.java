@@ -3,11 +3,12 @@ package org.payledger.ledger.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
@@ -16,11 +17,9 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
-/** The listings that go shard by shard: the change feed, and anomalies. */
+/** The change feed, and anomalies. */
 final class Listings {
     private record FeedCursor(int shard, long position, long time) {}
-
-    private record AnomalyCursor(int shard, @Nullable Digest after) {}
 
     private final Calls calls;
 
@@ -45,9 +44,14 @@ final class Listings {
     }
 
     CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit) {
-        AnomalyCursor start = cursor == null ? new AnomalyCursor(0, null) : Cursors.parse(AnomalyCursor.class, cursor);
-        Cursors.check(start.shard >= 0);
-        return fill(open, start, limit, new ArrayList<>());
+        Anomaly.Rank start = cursor == null ? Anomaly.Rank.BEFORE_ALL : Cursors.parse(Anomaly.Rank.class, cursor);
+        Cursors.check(start.created() >= 0);
+        return new Merge<Anomaly.Listed>(
+                (shard, last, count) -> anomalies(shard,
+                        new Query.Anomalies(open, last == null ? start : last.rank(), count)),
+                Comparator.comparing(Anomaly.Listed::rank, Anomaly.Rank.ORDER), _ -> true,
+                last -> Cursors.format(Anomaly.Rank.class, last.rank()), limit)
+                .page(IntStream.range(0, calls.shards()).boxed().toList());
     }
 
     CompletableFuture<Optional<Anomaly.Listed>> close(String id, String note) {
@@ -59,16 +63,8 @@ final class Listings {
                 .thenApply(reply -> ((Reply.Anomalies) reply).anomalies().stream().findFirst());
     }
 
-    private CompletableFuture<Page<Anomaly.Listed>> fill(boolean open, AnomalyCursor from, int limit,
-            List<Anomaly.Listed> page) {
-        if (from.shard >= calls.shards()) return completedFuture(new Page<>(page, null));
-        return calls.read(from.shard, new Query.Anomalies(open, from.after, limit + 1 - page.size()))
-                .thenCompose(reply -> {
-                    page.addAll(((Reply.Anomalies) reply).anomalies());
-                    if (page.size() <= limit) return fill(open, new AnomalyCursor(from.shard + 1, null), limit, page);
-                    page.removeLast();
-                    AnomalyCursor next = new AnomalyCursor(page.getLast().shard(), page.getLast().digest());
-                    return completedFuture(new Page<>(page, Cursors.format(AnomalyCursor.class, next)));
-                });
+    private CompletableFuture<Merge.Slice<Anomaly.Listed>> anomalies(int shard, Query.Anomalies query) {
+        return calls.read(shard, query).thenApply(reply -> ((Reply.Anomalies) reply).anomalies())
+                .thenApply(found -> new Merge.Slice<>(shard, found, found.size() == query.limit()));
     }
 }

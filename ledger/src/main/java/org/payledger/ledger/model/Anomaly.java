@@ -1,5 +1,6 @@
 package org.payledger.ledger.model;
 
+import java.util.Comparator;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,21 @@ public record Anomaly(Kind kind, String subject, String detail, long created, @N
         CONTRADICTION, EXCESS, UNMATCHED, UNKNOWN_PAYMENT, PENDING_TOO_LONG
     }
 
+    /** Where an anomaly comes in a listing: the oldest first. */
+    public record Rank(long created, Digest digest) {
+        public static final Rank BEFORE_ALL = new Rank(0, new Digest(0, 0));
+        public static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::created)
+                .thenComparing(rank -> rank.digest.high(), Long::compareUnsigned)
+                .thenComparing(rank -> rank.digest.low(), Long::compareUnsigned);
+    }
+
     /** An anomaly and its place. */
     public record Listed(int shard, Digest digest, Anomaly anomaly) {
         public static final String PREFIX = "exc_";
+
+        public Rank rank() {
+            return new Rank(anomaly.created, digest);
+        }
 
         public String id() {
             HexFormat hex = HexFormat.of();

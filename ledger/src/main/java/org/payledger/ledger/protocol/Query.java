@@ -1,8 +1,7 @@
 package org.payledger.ledger.protocol;
 
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Tag;
-import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.TransactionId;
 
@@ -57,7 +56,7 @@ public sealed interface Query {
     record Status() implements Query {}
 
     @Tag(11)
-    record Anomalies(boolean open, @Nullable Digest after, int limit) implements Query {}
+    record Anomalies(boolean open, Anomaly.Rank after, int limit) implements Query {}
 
     @Tag(12)
     record GetRegister(String name) implements Query {}

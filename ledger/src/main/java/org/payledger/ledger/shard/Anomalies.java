@@ -28,6 +28,7 @@ final class Anomalies {
     private static final String OVERDUE = "no notification has arrived";
 
     private final Rows<Anomaly> rows;
+    private final Rows<Rows.Present> lists;
     private final int shard;
     private final LedgerRules rules;
     private final Ids ids;
@@ -36,6 +37,7 @@ final class Anomalies {
 
     Anomalies(int shard, Store store, LedgerRules rules, Header header, Journal journal) {
         rows = new Rows<>(store, Table.EXCEPTIONS, Anomaly.class);
+        lists = new Rows<>(store, Table.EXCEPTIONS, Rows.Present.class);
         this.shard = shard;
         this.rules = rules;
         ids = new Ids(rules);
@@ -112,22 +114,31 @@ final class Anomalies {
 
     /** The first note stands. */
     Reply close(Digest digest, String note) {
-        Anomaly open = rows.get(RowKeys.anomaly(true, digest));
-        if (open != null) {
-            rows.delete(RowKeys.anomaly(true, digest));
-            rows.put(RowKeys.anomaly(false, digest),
-                    new Anomaly(open.kind(), open.subject(), open.detail(), open.created(), note));
-            count(open.kind(), -1);
+        Anomaly anomaly = rows.get(RowKeys.anomaly(digest));
+        if (anomaly == null) return new Reply.Anomalies(List.of());
+        if (anomaly.note() == null) {
+            lists.delete(RowKeys.ranked(true, new Anomaly.Rank(anomaly.created(), digest)));
+            put(digest, new Anomaly(anomaly.kind(), anomaly.subject(), anomaly.detail(), anomaly.created(), note));
+            count(anomaly.kind(), -1);
         }
-        Anomaly closed = rows.get(RowKeys.anomaly(false, digest));
-        return new Reply.Anomalies(closed == null ? List.of() : List.of(new Anomaly.Listed(shard, digest, closed)));
+        return new Reply.Anomalies(List.of(listed(digest)));
     }
 
     Reply list(Query.Anomalies query) {
-        byte[] start = RowKeys.anomaly(query.open(), Objects.requireNonNullElse(query.after(), new Digest(0, 0)));
+        byte[] start = RowKeys.ranked(query.open(), query.after());
         return new Reply.Anomalies(
-                rows.page(RowKeys.concat(start, new byte[1]), key -> key[0] == start[0], query.limit())
-                        .map(row -> new Anomaly.Listed(shard, RowKeys.digestOf(row.key()), row.value())));
+                lists.page(RowKeys.concat(start, new byte[1]), key -> key[0] == start[0], query.limit())
+                        .map(row -> listed(RowKeys.digestOf(row.key()))));
+    }
+
+    private Anomaly.Listed listed(Digest digest) {
+        return new Anomaly.Listed(shard, digest, Objects.requireNonNull(rows.get(RowKeys.anomaly(digest))));
+    }
+
+    private void put(Digest digest, Anomaly anomaly) {
+        rows.put(RowKeys.anomaly(digest), anomaly);
+        lists.put(RowKeys.ranked(anomaly.note() == null, new Anomaly.Rank(anomaly.created(), digest)),
+                new Rows.Present());
     }
 
     private boolean isPending(Recorded recorded) {
@@ -136,8 +147,8 @@ final class Anomalies {
 
     private void raise(Anomaly.Kind kind, String subject, String detail) {
         Digest digest = digest(kind, subject, detail);
-        if (rows.get(RowKeys.anomaly(true, digest)) != null || rows.get(RowKeys.anomaly(false, digest)) != null) return;
-        rows.put(RowKeys.anomaly(true, digest), new Anomaly(kind, subject, detail, header.clock, null));
+        if (rows.get(RowKeys.anomaly(digest)) != null) return;
+        put(digest, new Anomaly(kind, subject, detail, header.clock, null));
         count(kind, 1);
     }
 

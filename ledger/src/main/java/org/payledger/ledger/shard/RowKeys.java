@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
@@ -54,8 +55,14 @@ public final class RowKeys {
         return new KeyHash(slotOf(key), digestOf(key));
     }
 
-    static byte[] anomaly(boolean open, Digest digest) {
-        return ByteBuffer.allocate(17).put((byte) (open ? 0 : 1)).putLong(digest.high()).putLong(digest.low()).array();
+    static byte[] anomaly(Digest digest) {
+        return ByteBuffer.allocate(17).put((byte) 'a').putLong(digest.high()).putLong(digest.low()).array();
+    }
+
+    /** An anomaly's place in the list of open or of closed ones. */
+    static byte[] ranked(boolean open, Anomaly.Rank rank) {
+        return ByteBuffer.allocate(25).put((byte) (open ? 'o' : 'c')).putLong(rank.created())
+                .putLong(rank.digest().high()).putLong(rank.digest().low()).array();
     }
 
     /** The digest that a key ends with. */

@@ -20,7 +20,7 @@ public enum Table {
     DEBTS(false),
     /** Expiry time and position of each open hold. */
     DEADLINES(false),
-    /** Matters for an operator. */
+    /** Matters for an operator by digest, and lists of the open and the closed ones by time. */
     EXCEPTIONS(false),
     /** Small named values: the shard's own header, rewritten by every log entry, and cluster-wide settings. */
     REGISTERS(false);

@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
@@ -31,6 +32,28 @@ final class AnomaliesTest extends LedgerScript {
         assertThat(openAnomalies()).isEmpty();
         sweepAfter(DAY / 2);
         assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+    }
+
+    @Test
+    void aLaterFactUnderTheSameKeyGetsItsWholeWindow() {
+        world.await(gateway.notifyByKey("slow", Fact.SUCCEEDED));
+        world.pass(DAY * 9 / 10);
+        world.await(gateway.notifyByKey("slow", new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40)));
+        sweepAfter(DAY / 5);
+        submit("slow", payment(ann, shop, 100, 0));
+        assertThat(balance(shop)).isEqualTo(60);
+    }
+
+    @Test
+    void areListedOldestFirstWhicheverShardHoldsThem() {
+        List<String> subjects = IntStream.range(0, 40).mapToObj(i -> "pay_" + i).toList();
+        subjects.forEach(subject -> world.await(gateway.notifyUnknown(subject, Fact.SUCCEEDED)));
+        List<Anomaly.Listed> open = all(cursor -> gateway.anomalies(true, cursor, 7));
+        assertThat(open).extracting(listed -> listed.anomaly().subject()).isEqualTo(subjects);
+
+        open.reversed().forEach(listed -> world.await(gateway.closeAnomaly(listed.id(), "seen")));
+        assertThat(all(cursor -> gateway.anomalies(false, cursor, 40))).extracting(listed -> listed.anomaly().subject())
+                .isEqualTo(subjects);
     }
 
     @Test
