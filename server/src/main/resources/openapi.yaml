@@ -515,7 +515,11 @@ paths:
       description: Without `as_of`, the first page takes a snapshot. Unused built-in accounts may go unlisted.
       parameters:
         - $ref: '#/components/parameters/as_of'
-        - {name: partition, in: query, description: Lists one partition alone., schema: {type: integer, minimum: 0}}
+        - {name: partition, in: query, description: Lists one of `partitions` alone., schema: {type: integer, minimum: 0}}
+        - name: partitions
+          in: query
+          description: How many disjoint listings to divide the accounts into, for reading in parallel.
+          schema: {type: integer, minimum: 1, maximum: 16384}
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:

@@ -194,12 +194,13 @@ public final class LedgerClient {
         return list(Query.of("/v1/balances").with("as_of", asOf), Balance.class);
     }
 
-    /** One partition's share of {@link #balances(Instant)}, for reading in parallel. */
-    public Pages<Balance> balances(Instant asOf, int partition) {
-        return list(Query.of("/v1/balances").with("as_of", asOf).with("partition", partition), Balance.class);
+    /** One of any number of disjoint shares of {@link #balances(Instant)}, for reading in parallel. */
+    public Pages<Balance> balances(Instant asOf, int partition, int partitions) {
+        return list(Query.of("/v1/balances").with("as_of", asOf).with("partition", partition).with("partitions",
+                partitions), Balance.class);
     }
 
-    /** The number of partitions of the feed and of the balances. It grows when shards are added. */
+    /** The number of partitions of the feed. It grows when shards are added. */
     public int partitions() {
         return get("/v1/feed").required("partitions").intValue();
     }

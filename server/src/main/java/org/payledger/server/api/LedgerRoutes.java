@@ -2,7 +2,9 @@ package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
@@ -31,12 +33,15 @@ final class LedgerRoutes {
     }
 
     private static CompletableFuture<Response> balances(Request request) {
-        Query query = request.query("as_of", "partition", "cursor", "limit");
+        Query query = request.query("as_of", "partition", "partitions", "cursor", "limit");
         Paging paging = Paging.of(query);
-        String partition = query.get("partition");
+        if ((query.get("partition") == null) != (query.get("partitions") == null)) {
+            throw Problem.invalid("'partition' and 'partitions' go together");
+        }
+        int partitions = query.integer("partitions", 1, SlotMap.SLOTS, 1);
         return request.gateway()
-                .balances(Times.parse(query, "as_of"), partition == null ? 0 : partition(request, partition),
-                        partition == null ? 1 : request.gateway().shards(), paging.cursor(), paging.limit())
+                .balances(Times.parse(query, "as_of"), query.integer("partition", 0, partitions - 1, 0),
+                        partitions, paging.cursor(), paging.limit())
                 .thenApply(page -> Paging.response(page, (json, row) -> {
                     json.writeStartObject().writeStringProperty("id", row.id());
                     json.writeStringProperty("currency", row.currency());
@@ -49,13 +54,8 @@ final class LedgerRoutes {
         Query query = request.query("from", "cursor", "limit");
         Paging paging = Paging.of(query);
         Ids ids = request.gateway().ids();
-        return request.gateway()
-                .feed(partition(request, request.parameter()), Times.parse(query, "from"),
-                        paging.cursor(), paging.limit())
+        int partition = Query.integer("partition", request.parameter(), 0, request.gateway().shards() - 1);
+        return request.gateway().feed(partition, Times.parse(query, "from"), paging.cursor(), paging.limit())
                 .thenApply(page -> Paging.response(page, (json, row) -> Documents.transaction(json, ids, row)));
-    }
-
-    private static int partition(Request request, String text) {
-        return Query.integer("partition", text, 0, request.gateway().shards() - 1);
     }
 }

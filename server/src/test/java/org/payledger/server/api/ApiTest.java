@@ -225,8 +225,11 @@ class ApiTest {
         List<String> listed = new ArrayList<>();
         for (int partition = 0; partition < node.get("/v1/feed").json().required("partitions").asInt(); partition++) {
             fed.addAll(column(node.get("/v1/feed/" + partition).json().required("data"), "/id"));
-            listed.addAll(allPages("/v1/balances?as_of=" + asOf + "&partition=" + partition, "/id"));
         }
+        for (int partition = 0; partition < 7; partition++) {
+            listed.addAll(allPages("/v1/balances?as_of=" + asOf + "&partitions=7&partition=" + partition, "/id"));
+        }
+        assertThat(node.get("/v1/balances?partition=0").status()).isEqualTo(400);
         assertThat(fed).hasSize(7).containsAll(payments);
         assertThat(listed).containsExactlyInAnyOrderElementsOf(allPages("/v1/balances?as_of=" + asOf, "/id"));
     }

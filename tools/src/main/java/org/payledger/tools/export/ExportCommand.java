@@ -103,7 +103,7 @@ public final class ExportCommand implements Callable<Integer> {
                 ExecutorService readers = Executors.newFixedThreadPool(parallel)) {
             var done = new ExecutorCompletionService<Boolean>(readers);
             IntStream.range(0, partitions)
-                    .forEach(partition -> done.submit(() -> source.read(client, partition, time, rows -> {
+                    .forEach(partition -> done.submit(() -> source.read(client, partition, partitions, time, rows -> {
                         write(out, chosen.lines(rows), rows);
                         progress.add(rows.size());
                     }), true));

@@ -19,9 +19,10 @@ enum Source {
     }
 
     /** Hands each page of a partition to {@code sink}, in order. */
-    void read(LedgerClient client, int partition, Instant asOf, Consumer<List<? extends Row>> sink) {
+    void read(LedgerClient client, int partition, int partitions, Instant asOf,
+            Consumer<List<? extends Row>> sink) {
         if (this == BALANCES) {
-            readBalances(client.balances(asOf, partition), sink);
+            readBalances(client.balances(asOf, partition, partitions), sink);
         } else {
             readEntries(client, partition, asOf, sink);
         }
