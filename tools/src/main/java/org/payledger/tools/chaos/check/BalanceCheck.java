@@ -10,9 +10,10 @@ import org.payledger.tools.chaos.check.Books.Possible;
 import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
-import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
-import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Views.Account;
 
 /** Balances: in the books at every ledger time, and as clients read them. */
@@ -35,8 +36,15 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
         Instant time = step.commit().transaction().time();
         long left = creditLimit + books.asOf(account, time, totals -> totals.balance() - totals.held());
         findings.expect(NO_OVERDRAFT, left >= 0, () -> account + " is short by " + -left + " after " + step);
-        if (step.commit().cause() instanceof Pay || step.commit().cause() instanceof Transfer) {
-            findings.expect(NO_OVERDRAFT, step.owed() == 0, () -> account + " spent while in debt: " + step);
+        Operation cause = step.commit().cause();
+        // Of a keyed refund, only the merchant's share is voluntary; the fee account's is taken whatever it holds.
+        boolean voluntary = cause instanceof Refund ? !account.startsWith("fees:") : !(cause instanceof Capture);
+        Outcome outcome = outcomes.byTransaction().get(step.commit().transaction().id());
+        if (outcome != null && voluntary) {
+            // Away from the account's home, the most that can be asked is that the debt was paid at some instant.
+            findings.expect(NO_OVERDRAFT,
+                    step.owed() == 0 && books.during(account, outcome.window(), Step::owed).least() == 0,
+                    () -> account + " spent while in debt: " + step);
         }
     }
 

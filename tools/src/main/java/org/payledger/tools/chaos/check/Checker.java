@@ -22,6 +22,7 @@ public final class Checker {
 
         balances.neverOverdrawn();
         facts.money(journal);
+        endings.expiries(journal, outcomes);
         new RefusalCheck(outcomes, payments, books, endings, findings).run();
         history.listings().forEach(listings::check);
         for (Exchange exchange : history.exchanges()) {

@@ -3,6 +3,7 @@ package org.payledger.tools.chaos.check;
 import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
 import static org.payledger.tools.chaos.check.Promise.HOLDS;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,8 @@ import org.payledger.tools.chaos.history.Window;
 
 /** Things that happen at most once to something else: the end of a hold, the reversal of a transaction. */
 final class EndingCheck {
+    private static final Duration EXPIRY_ALLOWANCE = Duration.ofSeconds(30);
+
     private final Map<String, Commit> endings = new HashMap<>();
     private final Findings findings;
 
@@ -38,6 +41,17 @@ final class EndingCheck {
             findings.expect(HOLDS, ending != null && request.equals(ending.cause()),
                     () -> outcome + ", but it ended with " + ending);
         }
+    }
+
+    /** A hold that nobody ended must expire, in time to be seen before the run's last transaction. */
+    void expiries(Journal journal, Outcomes outcomes) {
+        Instant last = journal.partitions().stream().filter(commits -> !commits.isEmpty())
+                .map(commits -> commits.getLast().transaction().time()).max(Instant::compareTo).orElse(Instant.MIN);
+        outcomes.byTransaction().forEach((id, placed) -> {
+            if (!(placed.operation() instanceof PlaceHold) || endings.containsKey(id)) return;
+            findings.expect(HOLDS, placed.reply().as(Hold.class).expires().plus(EXPIRY_ALLOWANCE).isAfter(last),
+                    () -> "never expired: " + placed);
+        });
     }
 
     private void holdEnded(Commit commit, @Nullable Outcome placed) {

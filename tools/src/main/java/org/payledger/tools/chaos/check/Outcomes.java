@@ -113,6 +113,8 @@ final class Outcomes {
             findings.expect(ONE_RESULT, attempt.reply().replayed() || !decided.before(attempt.window()),
                     () -> "a repeat was not marked as a replay: " + accepted);
         }
+        findings.expect(ONE_RESULT, accepted.stream().filter(attempt -> !attempt.reply().replayed()).count() <= 1,
+                () -> "several answers claim to be the first: " + accepted);
         results.put(name, new Outcome(first.operation(), first.reply(), decided));
     }
 

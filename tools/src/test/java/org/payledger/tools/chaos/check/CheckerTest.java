@@ -51,6 +51,7 @@ class CheckerTest {
         holds(new Story().ask(PAY, replayed(created("pay_1"))));
         breaks(ONE_RESULT, new Story().ask(PAY, replayed(created("pay_2"))));
         breaks(ONE_RESULT, new Story().ask(PAY, created("pay_1")));
+        breaks(ONE_RESULT, new Story().askSince(0, PAY, created("pay_1")));
     }
 
     @Test
@@ -159,6 +160,10 @@ class CheckerTest {
         var capture = new Operation.Capture("k4", "hold_1", 300, 0);
         holds(held(400).ask(end, created("hold_1")).postHoldEnd("hold_1").ask(capture, refused(422, "hold_ended")));
         breaks(NO_OVERDRAFT, held(401));
+        Story late = held(400);
+        for (int second = 0; second < 90; second++)
+            paidOut(late, "p" + second, 1);
+        breaks(HOLDS, late);
         breaks(TRUE_REFUSALS, held(400).ask(capture, refused(422, "hold_ended")));
         breaks(HOLDS, held(400).postHoldEnd("hold_1"));
         breaks(HOLDS, held(400).ask(end, created("hold_1")).postHoldEnd("hold_1").ask(capture, created("pay_2")).post(0,
