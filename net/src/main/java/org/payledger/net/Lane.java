@@ -4,8 +4,10 @@ package org.payledger.net;
 public enum Lane {
     /** Small messages whose delay would be taken for a failure: heartbeats, votes and quorum rounds. */
     CONTROL,
-    /** Log entries and frames for shards. */
+    /** Log entries. */
     DATA,
     /** File transfers. */
-    BULK
+    BULK,
+    /** Calls to shards, which go from every node to every other. Writes are paced once there are many peers. */
+    FRAMES
 }

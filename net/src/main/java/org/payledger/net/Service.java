@@ -11,5 +11,14 @@ public enum Service {
     /** Clocks, the cluster map and the state of nodes. */
     CLUSTER,
     /** Comparing replicas, and verifying the ledger. */
-    AUDIT
+    AUDIT,
+    /** Frames on their way to another node. */
+    RELAY,
+    /** Reads of widely split accounts. */
+    SWEEP;
+
+    /** Whether its messages, in both directions, go through a {@link Pacer}. */
+    static boolean isPaced(int ordinal) {
+        return ordinal == SHARD.ordinal() || ordinal == RELAY.ordinal() || ordinal == SWEEP.ordinal();
+    }
 }

@@ -78,6 +78,10 @@ final class Calls {
         return clock;
     }
 
+    void saw(long time) {
+        clock = Math.max(clock, time);
+    }
+
     int shards() {
         return map.get().shards();
     }
@@ -147,7 +151,7 @@ final class Calls {
 
     private void deliver(byte[] frame, List<CompletableFuture<Reply>> waiting) {
         Decoder in = new Decoder(frame);
-        clock = Math.max(clock, Frames.open(in));
+        saw(Frames.open(in));
         for (CompletableFuture<Reply> reply : waiting) {
             if (!in.hasMore()) throw new Unavailable("the answers were too large to be sent together", true);
             reply.complete(Frames.REPLIES.read(in));

@@ -73,8 +73,10 @@ final class Errands {
      */
     private CompletableFuture<List<Aid>> gather(Need need, HomeView home, boolean again) {
         String id = home.id();
-        return spans
-                .visit(home, link -> calls.write(link.shard(), new Command.Gather(id, link.counters(), need.missing())))
+        return Futures.all(home.activeLinks(), link -> calls
+                .write(link.shard(), new Command.Gather(id, link.counters(), need.missing()))
+                .thenApply(Reply.Part.class::cast))
+                .thenApply(parts -> SpanView.of(home, parts))
                 .thenCompose(first -> {
                     List<Aid> aids = new ArrayList<>();
                     BigInteger collected = BigInteger.ZERO;

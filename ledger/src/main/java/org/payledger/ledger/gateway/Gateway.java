@@ -39,6 +39,7 @@ public final class Gateway {
     final Errands errands;
 
     private final Ids ids;
+    private final Sweeps sweeps;
     private final KeyedRequests keyed;
     private final Snapshots snapshots;
     private final Statements statements;
@@ -49,7 +50,8 @@ public final class Gateway {
         this.rules = rules;
         ids = new Ids(rules);
         calls = new Calls(port, map);
-        spans = new SpanReads(calls);
+        sweeps = new Sweeps(port, calls);
+        spans = new SpanReads(calls, sweeps);
         errands = new Errands(calls, spans);
         keyed = new KeyedRequests(calls, errands);
         snapshots = new Snapshots(calls, spans);
@@ -130,6 +132,11 @@ public final class Gateway {
     /** What one other shard holds of an account now, for the audit. */
     public CompletableFuture<Reply.Part> part(int shard, String id) {
         return calls.read(shard, new Query.PartOf(id)).thenApply(Reply.Part.class::cast);
+    }
+
+    /** Answers what another gateway gave to {@link ShardPort#delegate}. */
+    public CompletableFuture<byte[]> sweep(byte[] request) {
+        return sweeps.serve(request);
     }
 
     /** Empty if the account did not exist then. */

@@ -1,5 +1,8 @@
 package org.payledger.ledger.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** How a gateway reaches shards and timers. Every future is completed on the gateway's thread, never inline. */
@@ -19,6 +22,14 @@ public interface ShardPort {
      * port may resend them. It fails with {@link Unavailable} when it gives up, which leaves the outcome unknown.
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
+
+    /**
+     * Has the one node that sweeps for a slot answer a request through {@link Gateway#sweep}. The result is empty if
+     * none does, and may then be complete at once.
+     */
+    default CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
+        return completedFuture(Optional.empty());
+    }
 
     /** Runs a task on the gateway's thread, after the work that is ready now. This is what batches calls. */
     void soon(Runnable task);

@@ -6,7 +6,6 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.SlotMap;
@@ -23,8 +22,10 @@ final class SpanReads {
     private static final int MAX_READS = 20;
 
     private final Calls calls;
+    private final Sweeps sweeps;
 
-    SpanReads(Calls calls) {
+    SpanReads(Calls calls, Sweeps sweeps) {
+        this.sweeps = sweeps;
         this.calls = calls;
     }
 
@@ -36,20 +37,8 @@ final class SpanReads {
     CompletableFuture<Optional<SpanView>> read(String id) {
         return home(id, 0).thenCompose(home -> home.isEmpty()
                 ? completedFuture(Optional.empty())
-                : visit(home.get(), link -> calls.read(link.shard(), new Query.PartOf(id))).thenApply(Optional::of));
-    }
-
-    /** Calls each active part, and takes the home's word for the others. */
-    CompletableFuture<SpanView> visit(HomeView home, Function<Link, CompletableFuture<Reply>> call) {
-        return Futures.all(home.links(), link -> {
-            Link.Frozen frozen = link.frozen();
-            if (frozen != null)
-                return completedFuture(new SpanView.Visited(link, frozen.sums(), link.counters().mirrored()));
-            return call.apply(link).thenApply(reply -> {
-                Reply.Part part = (Reply.Part) reply;
-                return new SpanView.Visited(link, part.sums(), part.counters());
-            });
-        }).thenApply(parts -> new SpanView(home, parts));
+                : sweeps.parts(id, home.get().activeLinks().stream().map(Link::shard).toList())
+                        .thenApply(parts -> Optional.of(SpanView.of(home.get(), parts))));
     }
 
     /** With {@code asOf} 0, the home as it is now. */

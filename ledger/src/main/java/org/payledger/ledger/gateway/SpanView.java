@@ -2,15 +2,33 @@ package org.payledger.ledger.gateway;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Sums;
 
 /** An account's home and then each of its other parts, read at different instants. */
 record SpanView(HomeView home, List<Visited> parts) {
     record Visited(Link link, Sums sums, Counters counters) {}
+
+    /** Takes the active parts in the order of their links, and the home's word for the others. */
+    static SpanView of(HomeView home, List<Reply.Part> active) {
+        List<Visited> parts = new ArrayList<>(home.links().size());
+        Iterator<Reply.Part> next = active.iterator();
+        for (Link link : home.links()) {
+            Link.Frozen frozen = link.frozen();
+            if (frozen != null) {
+                parts.add(new Visited(link, frozen.sums(), link.counters().mirrored()));
+            } else {
+                Reply.Part part = next.next();
+                parts.add(new Visited(link, part.sums(), part.counters()));
+            }
+        }
+        return new SpanView(home, parts);
+    }
 
     Sums sums() {
         Sums sums = home.sums();

@@ -13,6 +13,11 @@ import org.payledger.ledger.model.AccountKind;
  */
 public record HomeView(int shard, String id, AccountKind kind, String currency, Home home, Sums sums,
         Counters counters, List<Link> links, BigInteger balance) {
+    /** The links to parts that are not frozen. */
+    public List<Link> activeLinks() {
+        return links.isEmpty() ? links : links.stream().filter(link -> link.frozen() == null).toList();
+    }
+
     public AccountDefinition definition() {
         return new AccountDefinition(id, kind, currency, home.openingBalance(), home.creditLimit());
     }

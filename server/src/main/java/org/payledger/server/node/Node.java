@@ -114,10 +114,12 @@ public final class Node implements AutoCloseable {
         hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 tuning.gather(), registry));
-        leaders = new Leaders(new NetworkCourier(network, hosts::get), shard -> maps.current().holdersOf(shard));
-
         var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
+        var courier = new NetworkCourier(network, hosts::get, () -> maps.current().members().size(), thread);
+        leaders = new Leaders(courier, shard -> maps.current().holdersOf(shard));
+
         var background = new BackgroundGateway(gatewayOn(thread), thread);
+        courier.serveSweeps(background);
         gossip = new Gossip(network, maps, clock);
         var cluster = new Steward.Context(config.node(), maps, new MapRegister(background, maps), gossip,
                 tuning.rebuildAfter());

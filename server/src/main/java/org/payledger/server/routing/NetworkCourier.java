@@ -2,8 +2,11 @@ package org.payledger.server.routing;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.net.CallFailed;
@@ -28,9 +31,14 @@ public final class NetworkCourier implements Courier {
     private static final Access[] ACCESSES = Access.values();
 
     private final Network network;
+    private final Grid grid;
+    private final Sweepers sweepers;
     private final IntFunction<@Nullable ShardHost> hosts;
 
-    public NetworkCourier(Network network, IntFunction<@Nullable ShardHost> hosts) {
+    public NetworkCourier(Network network, IntFunction<@Nullable ShardHost> hosts, IntSupplier nodes,
+            ScheduledExecutorService timer) {
+        sweepers = new Sweepers(network, nodes);
+        grid = new Grid(network, nodes, timer);
         this.network = network;
         this.hosts = hosts;
         network.serve(Service.SHARD, (_, request, responder) -> answer(request, responder));
@@ -45,7 +53,7 @@ public final class NetworkCourier implements Courier {
                 host.submit(access, frame, caller);
             return;
         }
-        network.call(node, Service.SHARD, Lane.DATA, request((byte) access.ordinal(), shard, frame), DEADLINE_MILLIS)
+        grid.call(node, request((byte) access.ordinal(), shard, frame))
                 .whenComplete((answer, failure) -> {
                     if (failure != null) {
                         boolean full = failure instanceof CallFailed call
@@ -69,6 +77,16 @@ public final class NetworkCourier implements Courier {
                 .call(node, Service.SHARD, Lane.CONTROL, request(WHEN_LEADING, shard, new Frame(0, new byte[0])),
                         4 * LEADING_WAIT_MILLIS)
                 .handle((answer, failure) -> failure == null && answer[0] == SUCCESS);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request) {
+        return sweepers.ask(slot, request);
+    }
+
+    /** Starts to sweep for other nodes. */
+    public void serveSweeps(BackgroundGateway gateway) {
+        sweepers.serve(gateway);
     }
 
     private void answer(byte[] request, Network.Responder responder) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -53,6 +54,11 @@ public final class Port implements ShardPort {
         var delivery = new Delivery(routes.computeIfAbsent(shard, Route::new), access, new Frame(++lastId, frame));
         delivery.route.add(delivery);
         return delivery.reply;
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
+        return leaders.courier().sweep(slot, request).thenApplyAsync(answer -> answer, this::soon);
     }
 
     @Override

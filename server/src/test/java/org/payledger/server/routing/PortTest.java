@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -26,6 +27,11 @@ class PortTest {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private volatile int leader = 1;
     private final Port port = new Port(thread, new Leaders(new Courier() {
+        @Override
+        public CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+
         @Override
         public void deliver(int node, int shard, Access access, Frame frame, Caller caller) {
             attempts.add(new Attempt(node, caller));

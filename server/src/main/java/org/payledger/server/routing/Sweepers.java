@@ -1,0 +1,41 @@
+package org.payledger.server.routing;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.payledger.net.Lane;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+
+/** Both ends of the sweep service: a few nodes, spread over the cluster, read widely split accounts for all. */
+final class Sweepers {
+    private static final int SWEEPERS = Integer.getInteger("x.sweepers", 32);
+    /** After this the asking node sweeps for itself. */
+    private static final long PATIENCE_MILLIS = 600;
+
+    private final Network network;
+    private final IntSupplier nodes;
+
+    /** Takes a supplier of how many node numbers have been given out. */
+    Sweepers(Network network, IntSupplier nodes) {
+        this.network = network;
+        this.nodes = nodes;
+    }
+
+    void serve(BackgroundGateway gateway) {
+        network.serve(Service.SWEEP, (_, request, responder) -> gateway.call(it -> it.sweep(request))
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) responder.reply(reply);
+                    else
+                        responder.refuse(failure.toString());
+                }));
+    }
+
+    /** Never fails: the result is empty if the sweeper gave no answer. */
+    CompletableFuture<Optional<byte[]>> ask(int slot, byte[] request) {
+        int count = nodes.getAsInt();
+        int sweepers = Math.min(SWEEPERS, count);
+        return network.call(slot % sweepers * count / sweepers, Service.SWEEP, Lane.FRAMES, request, PATIENCE_MILLIS)
+                .handle((reply, _) -> Optional.ofNullable(reply));
+    }
+}
