@@ -48,8 +48,7 @@ final class Grid {
     }
 
     /** The node between two others, or the receiver if there is none. */
-    static int between(int from, int to, int nodes) {
-        if (nodes < LEAST_NODES) return to;
+    static int corner(int from, int to, int nodes) {
         int width = (int) Math.ceil(Math.sqrt(nodes));
         int corner = from / width * width + to % width;
         return corner == from || corner >= nodes ? to : corner;
@@ -57,7 +56,8 @@ final class Grid {
 
     /** Calls a node's shard service, whose replies are never empty. */
     CompletableFuture<byte[]> call(int node, byte[] request) {
-        int via = between(network.self(), node, nodes.getAsInt());
+        int count = nodes.getAsInt();
+        int via = count < LEAST_NODES ? node : corner(network.self(), node, count);
         if (via == node) return direct(node, request);
         Relay relay = relays.computeIfAbsent(via, _ -> new Relay());
         long sentNanos = System.nanoTime();

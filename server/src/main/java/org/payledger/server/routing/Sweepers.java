@@ -22,6 +22,12 @@ final class Sweepers {
         this.nodes = nodes;
     }
 
+    /** The node that sweeps for a slot. */
+    static int of(int slot, int nodes) {
+        int sweepers = Math.min(SWEEPERS, nodes);
+        return slot % sweepers * nodes / sweepers;
+    }
+
     void serve(BackgroundGateway gateway) {
         network.serve(Service.SWEEP, (_, request, responder) -> gateway.call(it -> it.sweep(request))
                 .whenComplete((reply, failure) -> {
@@ -33,9 +39,7 @@ final class Sweepers {
 
     /** Never fails: the result is empty if the sweeper gave no answer. */
     CompletableFuture<Optional<byte[]>> ask(int slot, byte[] request) {
-        int count = nodes.getAsInt();
-        int sweepers = Math.min(SWEEPERS, count);
-        return network.call(slot % sweepers * count / sweepers, Service.SWEEP, Lane.FRAMES, request, PATIENCE_MILLIS)
+        return network.call(of(slot, nodes.getAsInt()), Service.SWEEP, Lane.FRAMES, request, PATIENCE_MILLIS)
                 .handle((reply, _) -> Optional.ofNullable(reply));
     }
 }
