@@ -23,6 +23,11 @@ public interface ShardPort {
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
 
+    /** From how many active parts an account's read waits for a sweep. */
+    default int wideShards() {
+        return Integer.getInteger("x.wide", 48);
+    }
+
     /**
      * Has the one node that sweeps for a slot answer a request through {@link Gateway#sweep}. The result is empty if
      * none does, and may then be complete at once.

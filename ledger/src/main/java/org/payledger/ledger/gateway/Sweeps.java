@@ -18,7 +18,6 @@ import org.payledger.ledger.protocol.Reply;
  * serves only reads that arrived before it began.
  */
 final class Sweeps {
-    static final int WIDE_SHARDS = Integer.getInteger("x.wide", 48);
     private static final long INTERVAL_MILLIS = Integer.getInteger("x.sweep", 80);
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
     private static final Codec<Swept> ANSWERS = Codec.of(Swept.class);
@@ -31,18 +30,20 @@ final class Sweeps {
 
     private final ShardPort port;
     private final Calls calls;
+    private final int wideShards;
     private Map<Request, Waiting> waiting = new LinkedHashMap<>();
     private boolean resting;
 
     Sweeps(ShardPort port, Calls calls) {
         this.port = port;
         this.calls = calls;
+        wideShards = port.wideShards();
     }
 
     /** The account's parts on these shards, in order. */
     CompletableFuture<List<Reply.Part>> parts(String account, List<Integer> shards) {
         Request request = new Request(account, shards);
-        if (shards.size() < WIDE_SHARDS) return visit(request);
+        if (shards.size() < wideShards) return visit(request);
         return port.delegate(SlotMap.slotOf(account), REQUESTS.encode(request)).thenCompose(answer -> {
             if (answer.isEmpty()) return inNextSweep(request);
             Swept swept = ANSWERS.decode(answer.get());

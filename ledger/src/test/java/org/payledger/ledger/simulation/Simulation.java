@@ -49,7 +49,9 @@ final class Simulation {
         random = world.random;
         maxSkewMicros = random.nextBoolean() ? 1000 : 2 * SECOND;
         truth = new Truth(world);
+        world.wideShards = 1 + (int) (seed & 3);
         clients = new Clients(world);
+        world.sweeper = () -> clients.nodes.getFirst().gateway;
         buyers = new Buyers(world, clients, truth, keysExpire);
         notifications = new Notifications(world, clients, truth, buyers);
         readers = new Readers(world, clients, truth);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.Unavailable;
@@ -30,6 +32,8 @@ public final class World {
     Weather weather = Weather.CALM;
     Runnable onCommit = () -> {};
     SlotMap map;
+    int wideShards = Integer.MAX_VALUE;
+    Supplier<Gateway> sweeper = this::newGateway;
     /** A hash of every reply and when it was sent. */
     long trace;
 
@@ -49,6 +53,20 @@ public final class World {
             scheduler.after(TIMEOUT_MICROS, whileAlive(() -> {
                 if (!reply.isDone()) reply.completeExceptionally(new Unavailable("timed out", false));
             }));
+            return reply;
+        }
+
+        @Override
+        public int wideShards() {
+            return wideShards;
+        }
+
+        @Override
+        public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
+            CompletableFuture<Optional<byte[]>> reply = new CompletableFuture<>();
+            transmit(() -> sweeper.get().sweep(request)
+                    .thenAccept(answer -> transmit(whileAlive(() -> reply.complete(Optional.of(answer))))));
+            scheduler.after(2 * TIMEOUT_MICROS, whileAlive(() -> reply.complete(Optional.empty())));
             return reply;
         }
 
