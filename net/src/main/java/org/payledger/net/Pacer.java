@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and then rests for longer the more there were, so that the next writes carry more. A few links never wait.
  */
 final class Pacer {
-    private static final long REST_MICROS_PER_WRITE = Integer.getInteger("x.pace", 200);
+    private static final long REST_MICROS_PER_WRITE = 200;
     private static final long LEAST_REST_MICROS = 1_000;
-    private static final long MOST_REST_MICROS = Integer.getInteger("x.maxrest", 5_000);
+    private static final long MOST_REST_MICROS = 5_000;
 
     private final EventLoop loop;
     private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();

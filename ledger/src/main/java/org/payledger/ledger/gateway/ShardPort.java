@@ -25,7 +25,7 @@ public interface ShardPort {
 
     /** From how many active parts an account's read waits for a sweep. */
     default int wideShards() {
-        return Integer.getInteger("x.wide", 48);
+        return 48;
     }
 
     /**

@@ -20,7 +20,7 @@ import org.payledger.net.Service;
  * arrive twice. Thread-safe.
  */
 final class Grid {
-    private static final int LEAST_NODES = Integer.getInteger("x.grid", 40);
+    private static final int LEAST_NODES = 40;
     private static final long SILENCE_MILLIS = 150;
     private static final long SHUN_NANOS = MILLISECONDS.toNanos(5_000);
 

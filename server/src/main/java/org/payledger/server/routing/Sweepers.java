@@ -9,7 +9,7 @@ import org.payledger.net.Service;
 
 /** Both ends of the sweep service: a few nodes, spread over the cluster, read widely split accounts for all. */
 final class Sweepers {
-    private static final int SWEEPERS = Integer.getInteger("x.sweepers", 32);
+    private static final int SWEEPERS = 32;
     /** After this the asking node sweeps for itself. */
     private static final long PATIENCE_MILLIS = 600;
 
