@@ -1,5 +1,6 @@
 package org.payledger.consensus.replica;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -115,6 +116,12 @@ final class Supervisor<A> implements Runnable {
             setting.neighbours().learn(holdings.configuration());
             // The witness is raised after the fsync, so it may be one write behind.
             boolean proven = witnessed.isPresent() && witnessed.getAsLong() + 1 >= log.serial();
+            if (proven) {
+                log.vouch(setting.witness());
+            } else {
+                // It would go stale, and then vouch for a copy taken now.
+                Files.deleteIfExists(setting.witness());
+            }
             serve(holdings, proven ? Position.START : hearPeers(holdings));
         } finally {
             opened = null;
