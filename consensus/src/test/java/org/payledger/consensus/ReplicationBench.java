@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -26,7 +27,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.net.Address;
+import org.payledger.net.Lane;
 import org.payledger.net.NettyNetwork;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
 import org.payledger.storage.files.Disk;
 
 /**
@@ -49,12 +53,29 @@ class ReplicationBench {
     private final AtomicInteger entries = new AtomicInteger();
     private final AtomicLong reads = new AtomicLong();
     private volatile byte @Nullable [] entry;
+    private volatile boolean silent;
 
     @Test
     @Timeout(600)
     void run() throws IOException {
         for (int node : NODES)
             start(node);
+        spreadLeaders();
+        for (int warmUp = 0; warmUp < 3; warmUp++)
+            step(2_000, warmUp == 1);
+        for (int bytes : List.of(2_000, 16_000, 256_000))
+            System.out.println(step(bytes, false));
+        System.out.println(step(2_000, true));
+        System.out.println("silent leader: " + failover(() -> silent = true));
+        silent = false;
+        spreadLeaders();
+        System.out.println("closed leader: " + failover(() -> CompletableFuture.runAsync(networks.getFirst()::close)));
+        System.out.println(catchUp());
+        nodes.forEach(Consensus::close);
+        networks.stream().skip(1).forEach(NettyNetwork::close);
+    }
+
+    private void spreadLeaders() {
         for (int group = 0; group < GROUPS; group++) {
             Writer wanted = writers.get(group % NODES.size() * GROUPS + group);
             for (; !wanted.leads(); LockSupport.parkNanos(100_000_000)) {
@@ -62,15 +83,6 @@ class ReplicationBench {
                     writers.get(node * GROUPS + group).replica().transferLeadership(group % NODES.size() + 1);
             }
         }
-        for (int warmUp = 0; warmUp < 3; warmUp++)
-            step(2_000, warmUp == 1);
-        for (int bytes : List.of(2_000, 16_000, 256_000))
-            System.out.println(step(bytes, false));
-        System.out.println(step(2_000, true));
-        System.out.println(catchUp());
-        System.out.println(failover());
-        nodes.forEach(Consensus::close);
-        networks.stream().skip(1).forEach(NettyNetwork::close);
     }
 
     private String step(int bytes, boolean reading) {
@@ -113,14 +125,13 @@ class ReplicationBench {
                 (System.nanoTime() - start) / 1_000_000);
     }
 
-    /** Cuts node 1 off, and times how long each group that it led is without a leader. */
-    private String failover() {
+    /** Strikes node 1, and times how long each group that it led is without a leader. */
+    private String failover(Runnable strike) {
         List<Integer> led = IntStream.range(0, GROUPS).filter(group -> writers.get(group).leads()).boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
         List<Long> millis = new ArrayList<>();
-        addresses.remove(1);
         long start = System.nanoTime();
-        CompletableFuture.runAsync(networks.getFirst()::close);
+        strike.run();
         for (; !led.isEmpty(); LockSupport.parkNanos(1_000_000)) {
             led.removeIf(group -> (writers.get(GROUPS + group).leads() || writers.get(2 * GROUPS + group).leads())
                     && millis.add((System.nanoTime() - start) / 1_000_000));
@@ -137,7 +148,7 @@ class ReplicationBench {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         addresses.put(node, new Address(loopback.getHostAddress(), network.listen(new InetSocketAddress(loopback, 0))));
         var options = new ConsensusOptions(root.resolve("data-" + node), root.resolve("witness-" + node));
-        Consensus consensus = Consensus.start(options, network);
+        Consensus consensus = Consensus.start(options, node == 1 ? new Silenceable(network) : network);
         nodes.add(consensus);
         networks.add(network);
         for (int group = 0; group < GROUPS; group++) {
@@ -145,6 +156,34 @@ class ReplicationBench {
             Writer writer = new Writer();
             writer.replica = consensus.open(group, () -> NODES, writer);
             writers.add(writer);
+        }
+    }
+
+    /** Neither calls nor answers while node 1 is to be silent. */
+    private final class Silenceable implements Network {
+        private final Network network;
+
+        Silenceable(Network network) {
+            this.network = network;
+        }
+
+        @Override
+        public int self() {
+            return network.self();
+        }
+
+        @Override
+        public void serve(Service service, Handler handler) {
+            network.serve(service, (from, request, responder) -> {
+                if (!silent) handler.handle(from, request, responder);
+            });
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long millis) {
+            return silent
+                    ? new CompletableFuture<byte[]>().orTimeout(millis, TimeUnit.MILLISECONDS)
+                    : network.call(node, service, lane, request, millis);
         }
     }
 

@@ -1,7 +1,7 @@
 package org.payledger.consensus.replica;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,0 +1,58 @@
+# Coming back with a disk that has forgotten
+
+## Problem
+
+Raft assumes that a disk keeps its promises. Suppose A and B hold an entry, B is down, and A returns with an empty or old
+disk. A then elects C, which never had the entry, and an acknowledged payment is gone. SOFAJRaft did exactly this in our
+trials ([consensus-library](consensus-library.md)). An old copy is the hard case, because it is sound and looks like any
+other restart.
+
+## Options
+
+| option | a process restart | reboot of every machine | why not alone |
+|---|---|---|---|
+| Trust the disk | votes at once | works | Loses the entry above |
+| Always rejoin as a new member | a full copy | never ends: nobody can admit anybody | |
+| Always hear from peers first | needs both peers | works | One dead node and one restart stop the shard |
+| A counter with the peers | needs a peer that is up to date | works | It lags, so it can prove a disk old but never current |
+| A counter beside the running system | votes at once | no evidence | |
+
+These were compared by their failure cases, and only the choice was built.
+
+## Choice
+
+The last three together, with rejoining as the cure once a disk is proven bad.
+
+- **The counter is the log's own count of fsyncs**, and its copy (the witness) is a store to a mapped page after each
+  fsync and before the acknowledgement. So it is exact and costs no system call. Votes are in the log, so it covers them.
+- **The witness also settles a bad last batch.** No checksum can tell a torn write from damage to the last acknowledged
+  one. With a witness the count tells. Without one the replica is unproven anyway, and asks its peers. An idle log also
+  writes an empty batch after its last, which protects a single replica.
+- **An unproven replica sets a floor**: the furthest log among enough peers to meet every majority that it could have been
+  in. It takes their highest term as voted in, grants no vote below the floor, and does not stand until it is above it.
+- **Remove, empty, then add.** The replica discards nothing until the others have committed without it.
+- **A forced quorum takes a new identity and leaps 2^20 terms**, so that returning members can neither overwrite it nor
+  pass for being ahead of it.
+
+## Wrong guesses
+
+- *Add the new incarnation, then remove the old*, as the library trials advised. Between the two steps the group is
+  {old A, new A, B, C} with a majority of three. If A is emptied again just then, the group is stuck for good with two
+  sound replicas. Removing first never needs more than B and C, which were needed anyway.
+- *A failed fsync or a failing state machine means "rebuild".* A disk that fills under all three replicas, or an entry that
+  all three throw on, would then leave nobody to rebuild from. A failed write is instead cut off the file, since the page
+  cache may show what the disk lacks, and the log is reopened. A doubted replica is rebuilt only if a leader offers to
+  within 3 s, and otherwise checks its checkpoint and replays.
+- *Answers from a cover of every quorum are enough.* With five replicas, the silent fifth may still hold a forgotten vote
+  or acknowledgement, and complete its majority after the others have answered. So the replica takes a partial set of
+  answers only after 15 election timeouts, by when that peer has used it or given up. A peer frozen for all that time
+  defeats this, which [the manual](../docs/replication.md) lists as a limit.
+- *A witness that does not match can be ignored.* It would go stale while the replica ran unproven, and later vouch for a
+  copy taken at that point. It is deleted.
+
+## Evidence
+
+`ComingBackTest` runs six mishaps through the scenario above, and checks that nobody is elected until B returns.
+It fails when the witness is ignored (the old copy), when an unproven disk is trusted (the old copy and the lost file,
+after a reboot), and when votes below the floor are granted.
+`RandomFaultsTest` mixes the faults on real threads and disks, with 3 and 5 replicas; 100 seeds of 12 faults each passed.
