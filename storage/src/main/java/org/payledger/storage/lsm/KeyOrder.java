@@ -20,16 +20,13 @@ final class KeyOrder {
     int[] of(int[] addresses, int count) {
         int[] old = known;
         if (old.length >= count) return old;
-        long[] fresh = new long[count - old.length];
-        for (int i = 0; i < fresh.length; i++)
-            fresh[i] = addresses[old.length + i];
-        sort(fresh, 0, fresh.length, 0);
+        int[] fresh = sorted(addresses, old.length, count);
 
         int[] merged = new int[count];
         Row row = new Row();
         int taken = 0;
         for (int i = 0; i < fresh.length; i++) {
-            int address = (int) (fresh[i] & ADDRESS_MASK);
+            int address = fresh[i];
             if (taken < old.length) {
                 entries.point(row, address);
                 int below = lowerBound(old, taken, row.copyKey());
@@ -41,6 +38,21 @@ final class KeyOrder {
         System.arraycopy(old, taken, merged, taken + fresh.length, old.length - taken);
         known = merged;
         return merged;
+    }
+
+    /** How many of the first {@code count} addresses {@link #of} has yet to sort. */
+    int unsorted(int count) {
+        return count - known.length;
+    }
+
+    /** A range of addresses whose keys differ, in key order. */
+    int[] sorted(int[] addresses, int from, int to) {
+        long[] items = new long[to - from];
+        Arrays.setAll(items, i -> addresses[from + i]);
+        sort(items, 0, items.length, 0);
+        int[] sorted = new int[items.length];
+        Arrays.setAll(sorted, i -> (int) (items[i] & ADDRESS_MASK));
+        return sorted;
     }
 
     /** The index of the first sorted address, at {@code from} or later, whose key is at least the given one. */

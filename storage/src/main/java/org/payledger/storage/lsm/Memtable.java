@@ -5,7 +5,6 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Recent rows of one table, under an open-addressing hash index. One thread writes. Others read it as it was at a
@@ -13,24 +12,25 @@ import org.jspecify.annotations.Nullable;
  * the old one.
  */
 final class Memtable extends Counted {
-    /** The memtable at one moment: the end of its entries, and the first version of each key. */
-    record Mark(int end, int[] firstVersions, int keys) {}
+    /** The memtable at one moment: the end of its entries, and the first version and prefix of each key. */
+    record Mark(int end, int[] firstVersions, long[] prefixes, int keys) {}
 
     /** Stands for a mark's end where every version counts. */
     static final int LATEST = Integer.MAX_VALUE;
 
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final int INDEX_BYTES_PER_KEY = 28;
+    private static final int INDEX_BYTES_PER_KEY = 40;
     /** Callers choose their keys, and must not be able to choose their slots. */
     private static final long SCRAMBLER = ThreadLocalRandom.current().nextLong() | 1;
 
-    private final Entries entries;
-    private final KeyOrder order;
+    final Entries entries;
+    final KeyOrder order;
     private final int[] prefetched = new int[Prefetch.ROWS];
     private final AtomicInteger pins = new AtomicInteger();
     /** Each holds 32 bits of the key's hash, whose highest bits choose its place, above its newest version's address. */
     private volatile long[] slots;
     private int[] firstVersions;
+    private long[] prefixes;
     private int keys;
     private int pinnedEnd;
     private long lowestPrefix = Long.MAX_VALUE;
@@ -41,6 +41,7 @@ final class Memtable extends Counted {
         order = new KeyOrder(entries);
         slots = new long[2 * Integer.highestOneBit(Math.max(8, expectedKeys + expectedKeys / 2))];
         firstVersions = new int[capacity(slots)];
+        prefixes = new long[firstVersions.length];
     }
 
     private static int capacity(long[] slots) {
@@ -73,8 +74,9 @@ final class Memtable extends Counted {
         }
         int address = entries.append(previous, key, value, valueLength);
         if (previous == Entries.NONE) {
-            firstVersions[keys++] = address;
             long prefix = Bytes.prefix(key, 0, key.length);
+            prefixes[keys] = prefix;
+            firstVersions[keys++] = address;
             lowestPrefix = Math.min(lowestPrefix, prefix);
             highestPrefix = Math.max(highestPrefix, prefix);
         }
@@ -116,6 +118,11 @@ final class Memtable extends Counted {
         return missing;
     }
 
+    /** The address of the newest version, below a mark's end, of a row's key. */
+    int newest(Row row, int end) {
+        return newest(Bytes.hash(row.key, row.keyOffset, row.keyLength), row.key, row.keyOffset, row.keyLength, end);
+    }
+
     private int newest(long hash, byte[] key, int offset, int length, int end) {
         long[] table = slots;
         int place = place(table, tag(hash), key, offset, length);
@@ -153,12 +160,13 @@ final class Memtable extends Counted {
             larger[at] = slot;
         }
         firstVersions = Arrays.copyOf(firstVersions, capacity(larger));
+        prefixes = Arrays.copyOf(prefixes, firstVersions.length);
         slots = larger;
     }
 
     /** Good until the next write. Only the writer may ask, unless the memtable is frozen. */
     Mark mark() {
-        return new Mark(entries.end(), firstVersions, keys);
+        return new Mark(entries.end(), firstVersions, prefixes, keys);
     }
 
     /** A mark that stays good until {@link #unpin}. Only the writer may ask. */
@@ -172,32 +180,6 @@ final class Memtable extends Counted {
     void unpin() {
         pins.decrementAndGet();
         release();
-    }
-
-    Cursor cursor(Mark mark, byte[] from) {
-        int[] sorted = order.of(mark.firstVersions(), mark.keys());
-        return new Cursor() {
-            private final Row row = new Row();
-            private int index = order.lowerBound(sorted, 0, from);
-
-            @Override
-            public @Nullable Row next() {
-                while (index < sorted.length) {
-                    if (index % Prefetch.ROWS == 0) {
-                        entries.prefetch(sorted, index, Math.min(index + Prefetch.ROWS, sorted.length));
-                    }
-                    int address = sorted[index++];
-                    if (address >= mark.end()) continue;
-                    entries.point(row, address);
-                    if (entries.replaced(address)) {
-                        long hash = Bytes.hash(row.key, row.keyOffset, row.keyLength);
-                        entries.point(row, newest(hash, row.key, row.keyOffset, row.keyLength, mark.end()));
-                    }
-                    return row;
-                }
-                return null;
-            }
-        };
     }
 
     @Override

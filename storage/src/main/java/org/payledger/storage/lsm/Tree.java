@@ -61,7 +61,7 @@ final class Tree {
     void flush(long newestMicros) throws IOException {
         Layers before = layers;
         Memtable memtable = before.frozen.getLast();
-        Run run = write(memtable.cursor(memtable.mark(), Bytes.NONE), memtable.keys(), newestMicros,
+        Run run = write(new MemtableCursor(memtable, memtable.mark(), Bytes.NONE, true), memtable.keys(), newestMicros,
                 before.runs.length == 0);
         synchronized (this) {
             List<Run> runs = new ArrayList<>(List.of(layers.runs));

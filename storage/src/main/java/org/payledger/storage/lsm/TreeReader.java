@@ -75,9 +75,9 @@ final class TreeReader {
 
     void scan(byte[] from, RowVisitor visitor) {
         List<Cursor> sources = new ArrayList<>();
-        sources.add(active.cursor(pinned == null ? active.mark() : pinned, from));
+        sources.add(new MemtableCursor(active, pinned == null ? active.mark() : pinned, from, false));
         for (Memtable frozen : layers.frozen)
-            sources.add(frozen.cursor(frozen.mark(), from));
+            sources.add(new MemtableCursor(frozen, frozen.mark(), from, false));
         long prefix = Bytes.prefix(from, 0, from.length);
         for (Run run : layers.runs) {
             if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from));
