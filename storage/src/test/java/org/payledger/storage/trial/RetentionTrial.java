@@ -10,13 +10,12 @@ import java.util.TreeMap;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
-import org.payledger.storage.lsm.LsmStorage;
-import org.payledger.storage.rocks.RocksStorage;
+
 
 /**
  * One replica with a month of payments. The arguments are a directory, the number of customers, and then any of these
  * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; {@code retry} a thousand of the
- * oldest keys; {@code pay=N} new payments; {@code expire=N}, which pays while ten days of keys expire.
+ * oldest keys; {@code pay=N} new payments; {@code expire=N}, which pays while twelve days pass, and so ten days of keys expire.
  */
 public final class RetentionTrial {
     private static final long DAY_MICROS = 86_400_000_000L;
@@ -35,7 +34,7 @@ public final class RetentionTrial {
     public static void main(String[] arguments) throws IOException {
         Path root = Path.of(arguments[0]);
         long memory = Runtime.getRuntime().maxMemory() / 3;
-        try (Storage storage = Boolean.getBoolean("rocksdb") ? new RocksStorage(memory) : new LsmStorage(memory);
+        try (Storage storage = Storage.create(memory);
                 DurableStore store = storage.open(root.resolve("store"))) {
             RetentionTrial trial = new RetentionTrial(store, root, Integer.parseInt(arguments[1]));
             System.out.printf("open %d ms after the process began%n", ManagementFactory.getRuntimeMXBean().getUptime());

@@ -14,18 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.storage.files.Disk;
 
-/** What {@link DurableStore} promises, for any engine. */
-public abstract class StoreContract {
+/** What {@link DurableStore} promises. */
+class DurableStoreTest {
     @TempDir
     Path root;
 
-    private final Storage storage;
+    private final Storage storage = Storage.create(1 << 20);
     private final Random random = new Random(1);
     private final Model model = new Model();
-
-    protected StoreContract(Storage storage) {
-        this.storage = storage;
-    }
 
     @AfterEach
     void stop() {
