@@ -11,7 +11,6 @@ import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 
-
 /**
  * One replica with a month of payments. The arguments are a directory, the number of customers, and then any of these
  * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; {@code retry} a thousand of the
