@@ -31,5 +31,7 @@ replicas. One death among 300 nodes then copies at most three replicas.
 - **Slot moves were sized by their duration**, aiming at 150 ms. A move is about ten round trips whatever its size, so on a
   busy machine it shrank to one slot, and spreading 10,000 accounts took 22 to 118 s or more. Moves are now sized by the rows
   that pass while the slots are paused.
+- **Rebuilding had no limit.** With zones kept apart, the last live node of a failed zone would have been given a replica of
+  every shard. Found by reading. At most half of a zone is now rebuilt without an operator.
 - **Nodes that started together caused a wasted copy.** Each start changes the goals, and a copy began for the first of
   them. A leader now acts only on a goal that is 2 s old.

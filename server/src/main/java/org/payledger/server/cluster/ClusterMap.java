@@ -120,8 +120,16 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return Planner.plan(with(member.with(State.ACTIVE).inCell(old.cell())).with(old.with(State.DRAINING)));
     }
 
+    /**
+     * Takes a silent node's shards from it, unless half of its zone is dead already. The rest of a zone must take what
+     * its dead held, and an outage of the zone would heap every shard on its last few nodes.
+     */
     ClusterMap dead(int node) {
-        return member(node).state() == State.ACTIVE ? Planner.plan(with(member(node).with(State.DEAD))) : this;
+        Member silent = member(node);
+        List<State> zone = members.stream().filter(other -> other.zone().equals(silent.zone())).map(Member::state)
+                .filter(state -> state == State.ACTIVE || state == State.DEAD).toList();
+        boolean room = Collections.frequency(zone, State.DEAD) < Math.max(1, zone.size() / 2);
+        return silent.state() == State.ACTIVE && room ? Planner.plan(with(silent.with(State.DEAD))) : this;
     }
 
     ClusterMap draining(int node) {

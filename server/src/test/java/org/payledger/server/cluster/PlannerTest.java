@@ -56,6 +56,15 @@ class PlannerTest {
     }
 
     @Test
+    void anOutageOfMostOfAZoneDoesNotHeapItsShardsOnTheRest() {
+        ClusterMap map = founded(30, 3, 30, 3);
+        for (int node = 3; node < 30; node += 3)
+            map = map.dead(node);
+        assertThat(map.active()).hasSize(25);
+        assertThat(settled(map).shardsOn(0)).hasSizeLessThanOrEqualTo(7);
+    }
+
+    @Test
     void keepsADeadNodeWhenThereIsNowhereElseAndRefusesToDrainBelowTheReplicas() {
         ClusterMap map = founded(3, 0, 3, 3);
         assertThat(map.dead(1).placements()).isEqualTo(map.placements());
