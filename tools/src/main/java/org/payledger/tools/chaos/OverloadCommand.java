@@ -37,14 +37,21 @@ final class OverloadCommand implements Callable<Integer> {
     @Option(names = "--seconds", description = "How long each rate lasts. Default: 10")
     private int seconds = 10;
 
+    @Option(names = "--connections", description = "The most to each node. Default: 2048")
+    private int connections = 2048;
+
+    @Option(names = "--pipeline", description = "The most requests in flight on one connection. Default: 16")
+    private int pipeline = 16;
+
     @Override
     public Integer call() throws InterruptedException {
         if (!cluster.given()) throw new CommandFailure("name a disposable cluster with --dir or --cluster");
         if (rates.stream().anyMatch(rate -> rate < 0 || rate > MAX_RATE))
             throw new CommandFailure("a rate is from 0 to " + MAX_RATE);
+        if (connections < 1 || pipeline < 1) throw new CommandFailure("--connections and --pipeline must be positive");
         int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
         LoadSettings settings = LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null))
-                .withConnections(Math.ceilDiv(2048, threads), 16).withTimeout(Duration.ofSeconds(2));
+                .withConnections(Math.ceilDiv(connections, threads), pipeline).withTimeout(Duration.ofSeconds(2));
         PrintWriter out = spec.commandLine().getOut();
         long wrong = 0;
         try (var flood = new Flood(settings, PEOPLE, threads)) {

@@ -101,7 +101,9 @@ final class Journal {
         findings.expect(ONCE, outcome != null, () -> "no client was told of " + transaction);
         if (outcome == null) return new Commit(transaction, null, Window.ANY_TIME);
         // A refund's entries depend on the payment's earlier facts, so the payment check covers them.
-        if (!(outcome.operation() instanceof Refund)) {
+        if (outcome.operation() instanceof Refund refund) {
+            once("refund " + refund.refund() + " of " + refund.payment(), transaction);
+        } else {
             findings.expect(DURABLE,
                     Amounts.byAccount(transaction.entries()).equals(effect(transaction.id(), outcome.operation())),
                     () -> "wrong entries for " + outcome + ": " + transaction);

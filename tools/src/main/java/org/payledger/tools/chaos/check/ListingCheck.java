@@ -5,9 +5,12 @@ import static org.payledger.tools.chaos.check.Promise.SNAPSHOTS;
 import static org.payledger.tools.chaos.check.Promise.ZERO_SUM;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Journal.Commit;
@@ -20,7 +23,25 @@ import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.history.Window;
 
 /** Snapshots and paged lists, against the journal. */
-record ListingCheck(Journal journal, Books books, Payments payments, Findings findings) {
+final class ListingCheck {
+    private final Journal journal;
+    private final Books books;
+    private final Findings findings;
+    private final Map<String, List<Commit>> paymentsByParty = new HashMap<>();
+
+    ListingCheck(Journal journal, Books books, Payments payments, Findings findings) {
+        this.journal = journal;
+        this.books = books;
+        this.findings = findings;
+        for (Commit commit : journal.commits()) {
+            Payments.Known payment = payments.withId(commit.transaction().id());
+            if (payment == null) continue;
+            for (String party : List.of(payment.terms().customer(), payment.terms().merchant())) {
+                paymentsByParty.computeIfAbsent(party, _ -> new ArrayList<>(1)).add(commit);
+            }
+        }
+    }
+
     void snapshot(Exchange exchange) {
         Snapshot snapshot = exchange.reply().as(Snapshot.class);
         findings.expect(ZERO_SUM, snapshot.totals().values().stream().allMatch(total -> total == 0),
@@ -97,20 +118,11 @@ record ListingCheck(Journal journal, Books books, Payments payments, Findings fi
         String name = "the payments of " + list.account() + " read in " + window;
         Set<String> unexplained = new HashSet<>(list.ids());
         findings.expect(LISTS, unexplained.size() == list.ids().size(), () -> name + " repeat");
-        for (List<Step> steps : books.steps(list.account())) {
-            for (Step step : steps) {
-                Commit commit = step.commit();
-                if (payments.withId(commit.transaction().id()) == null || window.before(commit.window())) continue;
-                findings.expect(LISTS, unexplained.remove(commit.transaction().id()) || !commit.window().before(window),
-                        () -> name + " miss " + commit);
-            }
+        for (Commit commit : paymentsByParty.getOrDefault(list.account(), List.of())) {
+            if (window.before(commit.window())) continue;
+            findings.expect(LISTS, unexplained.remove(commit.transaction().id()) || !commit.window().before(window),
+                    () -> name + " miss " + commit);
         }
-        // A payment that is all fee posts nothing to its merchant.
-        unexplained.removeIf(id -> {
-            Payments.Known payment = payments.withId(id);
-            return payment != null && payment.terms().merchant().equals(list.account())
-                    && payment.terms().fee() == payment.terms().amount();
-        });
         findings.expect(LISTS, unexplained.isEmpty(), () -> name + " also hold " + unexplained);
     }
 

@@ -184,8 +184,8 @@ record Races(Caller caller, Population people, RandomGenerator random) {
     private Pay payment() {
         String customer = random.nextBoolean() ? shopper(random) : smallCustomer(random);
         long amount = amount();
-        return new Pay(key(customer), customer, smallMerchant(random), amount, random.nextLong(amount / 4 + 1),
-                CONTENDED, null);
+        return new Pay(key(customer), customer, smallMerchant(random), amount,
+                random.nextInt(20) == 0 ? amount : random.nextLong(amount / 4 + 1), CONTENDED, null);
     }
 
     private Fact fact(long paymentAmount) {
