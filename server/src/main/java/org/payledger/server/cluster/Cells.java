@@ -25,7 +25,7 @@ final class Cells {
         this.nodes = nodes;
         this.replicas = replicas;
         int limit = 1;
-        while (usable(limit) < replicas)
+        while (usable(nodes, limit) < replicas)
             limit++;
         perZone = limit;
     }
@@ -34,6 +34,14 @@ final class Cells {
     boolean fits(Member node, Collection<Member> others) {
         return others.stream().noneMatch(other -> other.id() == node.id())
                 && others.stream().filter(node::sharesZoneWith).count() < perZone;
+    }
+
+    /** How many nodes' worth of load a cell can take. Its scarcest zone may have to hold some of every shard. */
+    int capacity(List<Member> cell) {
+        int capacity = cell.size();
+        while (capacity > replicas && usable(cell, capacity * perZone / (double) replicas) < capacity)
+            capacity--;
+        return capacity;
     }
 
     List<List<Member>> divide() {
@@ -88,9 +96,11 @@ final class Cells {
         return true;
     }
 
-    private long usable(int limit) {
+    /** How many of some nodes can be used, if no zone may give more than the limit. */
+    private static double usable(List<Member> nodes, double limit) {
         return nodes.stream().collect(groupingBy(Member::zone, counting())).entrySet().stream()
-                .mapToLong(zone -> zone.getKey().isEmpty() ? zone.getValue() : Math.min(limit, zone.getValue())).sum();
+                .mapToDouble(zone -> zone.getKey().isEmpty() ? zone.getValue() : Math.min(limit, zone.getValue()))
+                .sum();
     }
 
     private static boolean wereTogether(Member one, Member other) {

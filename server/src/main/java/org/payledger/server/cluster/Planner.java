@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
  * three steps: shards among cells, replicas among a cell's nodes, and leaders among a shard's replicas.
  */
 final class Planner {
-    private record Cell(List<Member> nodes, List<Integer> shards) {
+    private record Cell(List<Member> nodes, int capacity, List<Integer> shards) {
         double loadWith(int extra) {
-            return (shards.size() + extra) / (double) nodes.size();
+            return (shards.size() + extra) / (double) capacity;
         }
 
         long overlap(List<Integer> ids) {
@@ -34,7 +34,8 @@ final class Planner {
     private Planner(ClusterMap map) {
         this.map = map;
         zones = new Cells(map.active(), map.replicas());
-        cells = zones.divide().stream().map(nodes -> new Cell(nodes, new ArrayList<>())).toList();
+        cells = zones.divide().stream().map(nodes -> new Cell(nodes, zones.capacity(nodes), new ArrayList<>()))
+                .toList();
         map.placements().forEach(_ -> goals.add(new ArrayList<>()));
         replicasOn = new int[map.members().size()];
         leadersOn = new int[map.members().size()];
