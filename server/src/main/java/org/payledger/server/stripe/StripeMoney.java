@@ -1,7 +1,7 @@
 package org.payledger.server.stripe;
 
+import org.payledger.server.api.Currencies;
 import java.math.BigDecimal;
-import java.util.Currency;
 import java.util.Locale;
 import java.util.Set;
 import org.payledger.ledger.model.Checks;
@@ -19,13 +19,12 @@ record StripeMoney(long amount, String currency) {
         String currency = object.path("currency").stringValue("").toUpperCase(Locale.ROOT);
         JsonNode units = object.path(field);
         if (!units.isIntegralNumber()) throw Problem.invalid("data.object." + field + " must be an integer");
+        Integer decimals = Currencies.DECIMALS.get(currency);
+        if (decimals == null) throw Problem.invalid("data.object.currency must be an ISO 4217 code");
         int stripes = NO_DECIMALS.contains(currency) ? 0 : THREE_DECIMALS.contains(currency) ? 3 : 2;
         try {
-            long amount = new BigDecimal(units.bigIntegerValue(), stripes)
-                    .movePointRight(Currency.getInstance(currency).getDefaultFractionDigits()).longValueExact();
+            long amount = new BigDecimal(units.bigIntegerValue(), stripes).movePointRight(decimals).longValueExact();
             if (amount >= 0 && amount <= Checks.MAX_AMOUNT) return new StripeMoney(amount, currency);
-        } catch (IllegalArgumentException _) {
-            throw Problem.invalid("data.object.currency must be an ISO 4217 code");
         } catch (ArithmeticException _) {
             // Refused below.
         }

@@ -1,11 +1,11 @@
 package org.payledger.tools.processor;
 
+import org.payledger.tools.cli.Money;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.Currency;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.payledger.tools.csv.SpreadsheetCsv;
@@ -37,7 +37,7 @@ final class SettlementReport {
 
     private static void row(CsvWriter csv, Event event, long second, String category, int sign) {
         Charge charge = event.charge();
-        int decimals = Math.max(0, Currency.getInstance(charge.currency()).getDefaultFractionDigits());
+        int decimals = Money.decimals(charge.currency());
         csv.writeRecord(event.id(), Instant.ofEpochSecond(second).toString(), category,
                 SpreadsheetCsv.asText(Objects.requireNonNullElse(charge.payment(), "")),
                 SpreadsheetCsv.asText(Objects.requireNonNullElse(charge.key(), "")), event.fact().subject(),
