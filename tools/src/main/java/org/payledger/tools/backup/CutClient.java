@@ -1,5 +1,6 @@
 package org.payledger.tools.backup;
 
+import org.payledger.tools.cli.HttpClients;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -11,7 +12,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import org.payledger.client.Tls;
 import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
 import org.payledger.server.config.ConfigFiles;
@@ -41,11 +41,8 @@ final class CutClient implements AutoCloseable {
     private final Semaphore reads = new Semaphore(8, true);
 
     CutClient(ClusterOptions cluster) {
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(Duration.ofSeconds(2));
-        cluster.ca().map(Tls::trusting).ifPresent(builder::sslContext);
         apiKey = cluster.apiKey();
-        http = builder.build();
+        http = HttpClients.direct(cluster.ca().orElse(null));
     }
 
     CutState request(String node, int shard, long timeMicros) throws NodeFailure, InterruptedException {

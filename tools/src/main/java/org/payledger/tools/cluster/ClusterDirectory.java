@@ -33,9 +33,7 @@ public record ClusterDirectory(Path root) {
      *
      * @param certificates a directory with the user's own {@code ca.pem}, and {@code HOST.pem} and {@code HOST.key}
      */
-    public record Security(boolean tls, @Nullable Path certificates) {
-        public static final Security PLAIN_TEXT = new Security(false, null);
-    }
+    public record Security(boolean tls, @Nullable Path certificates) {}
 
     /** Gives a restored cluster its shards' first states. */
     @FunctionalInterface

@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import org.payledger.tools.cli.HttpClients;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -21,7 +22,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.Tls;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -194,10 +194,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every {@linkplain #started started} node is healthy. It fails if one has ended. */
     public void awaitReady() throws IOException, InterruptedException {
-        var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        if (access.ca() != null) builder.sslContext(Tls.trusting(root().resolve(access.ca())));
         long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
-        try (HttpClient client = builder.build()) {
+        try (HttpClient client = HttpClients.direct(ca())) {
             for (int node : started()) {
                 URI health = URI.create(member(node).url() + "/health");
                 while (!isHealthy(client, health)) {

@@ -1,5 +1,6 @@
 package org.payledger.tools.processor;
 
+import org.payledger.tools.cli.HttpClients;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -20,8 +21,7 @@ public final class ProcessorClient implements AutoCloseable {
     private static final TypeReference<Page<Notification>> EVENTS = new TypeReference<>() {
     };
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY).build();
+    private final HttpClient http = HttpClients.direct(null);
     private final URI url;
 
     public ProcessorClient(URI url) {
