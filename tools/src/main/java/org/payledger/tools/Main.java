@@ -1,5 +1,7 @@
 package org.payledger.tools;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import org.payledger.tools.accounts.AccountCommand;
@@ -13,6 +15,7 @@ import org.payledger.tools.cluster.InitCommand;
 import org.payledger.tools.cluster.NodeCommand;
 import org.payledger.tools.cluster.StatusCommand;
 import org.payledger.tools.cluster.UpCommand;
+import org.payledger.tools.drill.DrillCommand;
 import org.payledger.tools.export.ExportCommand;
 import org.payledger.tools.keys.KeysCommand;
 import org.payledger.tools.lookup.ExceptionsCommand;
@@ -73,6 +76,7 @@ public final class Main {
     /** The command with all its subcommands, ready to execute. */
     public static CommandLine commandLine() {
         CommandLine line = new CommandLine(new Main());
+        requireNonNull(line.getSubcommands().get("processor")).addSubcommand(new DrillCommand());
         line.getCommandSpec().version("payledger " + Main.class.getPackage().getImplementationVersion());
         return line.setExecutionExceptionHandler(CommandFailure::report)
                 .setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false).setUsageHelpAutoWidth(true);

@@ -1,10 +1,10 @@
 package org.payledger.server.stripe;
 
-import org.payledger.server.api.Currencies;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
 import org.payledger.ledger.model.Checks;
+import org.payledger.server.api.Currencies;
 import org.payledger.server.http.Problem;
 import tools.jackson.databind.JsonNode;
 

@@ -1,6 +1,5 @@
 package org.payledger.tools.backup;
 
-import org.payledger.tools.cli.HttpClients;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -16,6 +15,7 @@ import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.HttpClients;
 
 /** Calls particular nodes about their cuts. Thread-safe. */
 final class CutClient implements AutoCloseable {

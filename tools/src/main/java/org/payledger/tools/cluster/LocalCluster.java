@@ -1,6 +1,5 @@
 package org.payledger.tools.cluster;
 
-import org.payledger.tools.cli.HttpClients;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -29,6 +28,7 @@ import org.payledger.server.cluster.Member;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.HttpClients;
 
 /**
  * A cluster on this machine, with one child process for each node. Each writes its output to {@code log} in its

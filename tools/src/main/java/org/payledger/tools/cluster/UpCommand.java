@@ -56,7 +56,10 @@ public final class UpCommand implements Callable<Integer> {
         ClusterMap map = Maps.load(directory.model()).current();
         requireSameAs(map, directory);
         try (var cluster = new LocalCluster(dir)) {
-            Demo traffic = demo ? new Demo(cluster) : null;
+            Demo traffic = demo
+                    ? new Demo(new Demo.Target(cluster.urls(), cluster.ca(), cluster.apiKey(), cluster.webhookSecret(),
+                            cluster.nodes().stream().map(cluster::directory).toList()))
+                    : null;
             cluster.startAll();
             Runtime.getRuntime()
                     .addShutdownHook(new Thread(() -> stopRestartedNodes(directory), "stop-restarted-nodes"));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
@@ -22,8 +24,8 @@ import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Payment;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.tools.cli.CommandFailure;
-import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.processor.Mischief;
 import org.payledger.tools.processor.Processor;
@@ -43,20 +45,24 @@ public final class Demo {
     private static final int PAYMENTS_PER_PAYOUT = 500;
     private static final int MAX_IN_FLIGHT = 200;
 
-    private final LocalCluster cluster;
+    /** A cluster on this machine that has not started yet. */
+    public record Target(List<URI> urls, @Nullable Path ca, String apiKey, String webhookSecret,
+            List<NodeDirectory> nodes) {}
+
+    private final Target cluster;
     private final Processor processor;
     private final LedgerClient ledger;
     private final SplittableRandom random = new SplittableRandom();
 
     /** Starts the processor, and points the nodes' healing at it until this process ends. Call it before they start. */
-    public Demo(LocalCluster cluster) throws IOException {
+    public Demo(Target cluster) throws IOException {
         this.cluster = cluster;
         Path ca = cluster.ca();
         int nodes = cluster.urls().size();
         // The last of the ports that a local cluster may use.
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(),
                 cluster.urls().getFirst().getPort() + 3 * nodes);
-        var healing = cluster.directory(0).readConfig().healing();
+        var healing = cluster.nodes().getFirst().readConfig().healing();
         if (healing != null && healing.url() != null && healing.url().getPort() != address.getPort()) {
             throw new CommandFailure("this cluster heals from " + healing.url() + ": give the demo another --dir");
         }
@@ -70,8 +76,8 @@ public final class Demo {
 
     private void configure(Consumer<ObjectNode> edit) {
         try {
-            for (int node : cluster.nodes()) {
-                cluster.directory(node).editConfig(edit);
+            for (NodeDirectory node : cluster.nodes()) {
+                node.editConfig(edit);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,6 +1,5 @@
 package org.payledger.tools.processor;
 
-import org.payledger.tools.cli.HttpClients;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import org.payledger.client.Json;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Page;
+import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.processor.model.Charge;
 import tools.jackson.core.type.TypeReference;
 

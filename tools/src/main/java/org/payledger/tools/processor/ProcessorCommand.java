@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
-import org.payledger.tools.drill.DrillCommand;
 import org.payledger.tools.load.LoadSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code payledger processor}. */
-@Command(name = "processor", sortOptions = false, subcommands = DrillCommand.class, description = {
+@Command(name = "processor", sortOptions = false, description = {
         "Run a simulated card processor.",
         "It takes charges at POST /v1/charges and notifies the cluster of their fate, unreliably. It serves "
                 + "/v1/events, /v1/settlement.csv and /v1/status, without credentials. It forgets everything when it "

@@ -1,6 +1,5 @@
 package org.payledger.tools.processor;
 
-import org.payledger.tools.cli.Money;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,6 +7,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import org.payledger.tools.cli.Money;
 import org.payledger.tools.csv.SpreadsheetCsv;
 import org.payledger.tools.processor.model.Charge;
 import org.payledger.tools.processor.model.Event;

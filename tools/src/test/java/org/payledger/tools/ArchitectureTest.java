@@ -1,0 +1,75 @@
+package org.payledger.tools;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which packages of the server and the tools may use which. Maven holds the order of the modules. */
+final class ArchitectureTest {
+    private static final JavaClasses CODE = new ClassFileImporter()
+            .withImportOption(location -> !location.contains("/test-classes/"))
+            .importPackages("org.payledger.server", "org.payledger.tools");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
+            server.http          | ledger.gateway
+            server.auth          | server.http ledger.gateway ledger.model ledger.codec storage.files
+            server.api           | server.http server.auth ledger.gateway ledger.model
+            server.routing       | server.host ledger.gateway net
+            server.host          | server.config ledger.gateway ledger.model ledger.shard consensus storage storage.files
+            # What the processor expects must not come from the code that it checks.
+            tools.processor.model | tools.processor.model
+            # Everyday commands know the ledger only by its HTTP API.
+            tools.lookup         | tools.cli client client.model
+            tools.money          | tools.cli tools.lookup client client.model
+            tools.accounts       | tools.cli tools.csv tools.lookup client client.model
+            tools.export         | tools.cli tools.csv client client.model
+            """)
+    void usesOnly(String name, String allowed) {
+        String[] packages = Arrays.stream((name + " " + allowed).split(" ", -1)).map(each -> "org.payledger." + each)
+                .toArray(String[]::new);
+        classes().that().resideInAPackage(packages[0]).should()
+                .onlyDependOnClassesThat(JavaClass.Predicates.resideInAnyPackage(packages)
+                        .or(JavaClass.Predicates.resideOutsideOfPackage("org.payledger..")))
+                .check(CODE);
+    }
+
+    @Test
+    void packagesFormNoCycle() {
+        slices().matching("org.payledger.(**)").should().beFreeOfCycles().check(CODE);
+    }
+
+    @Test
+    void onlyTheNodeKnowsEveryPart() {
+        noClasses().that().resideInAPackage("org.payledger.server..").and().resideOutsideOfPackage("..server.node")
+                .should().dependOnClassesThat().resideInAPackage("..server.node").check(CODE);
+    }
+
+    @Test
+    void onlyAHostAndTheAuditSeeInsideAShard() {
+        noClasses().that()
+                .resideOutsideOfPackages("..server.host", "..server.audit", "..server.backup", "..server.node")
+                .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard", "..ledger.store").check(CODE);
+    }
+
+    @Test
+    void consensusIsUsedOnlyThroughItsInterface() {
+        noClasses().should().dependOnClassesThat().resideInAnyPackage("org.payledger.consensus.*", "com.alipay..")
+                .check(CODE);
+    }
+
+    @Test
+    void theRulesSeeBothModules() {
+        assertThat(CODE.stream().map(JavaClass::getSimpleName)).contains("Node", "Main");
+    }
+}
