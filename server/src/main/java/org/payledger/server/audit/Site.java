@@ -10,7 +10,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
 
-/** What the audit needs from its node. Any thread may call it. */
+/** What the audit needs from its node. Any thread that may block can call it. */
 public interface Site {
     LedgerRules rules();
 
@@ -29,6 +29,9 @@ public interface Site {
 
     /** The local replica's state between two log entries. Fails unless it is caught up. */
     CompletableFuture<StoreView> view(int shard);
+
+    /** Some of the account rows that the local store has returned since the last call: keys and rows in turn. */
+    byte[] rowsRead(int shard);
 
     /** Stops the local replica, so that it is repaired from its peers. */
     void halt(int shard, DamagedStore cause);

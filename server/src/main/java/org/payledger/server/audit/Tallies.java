@@ -15,6 +15,8 @@ final class Tallies implements Figure.Sink {
     static final class Tally {
         final String account;
         private final WideSums sums = new WideSums(Figure.ALL.size());
+        /** The first row that the store was seen to return for it. */
+        byte @Nullable [] firstRead;
         private String currency;
 
         private Tally(String account, String currency) {
@@ -46,6 +48,11 @@ final class Tallies implements Figure.Sink {
     }
 
     @Nullable
+    Tally get(String account) {
+        return byAccount.get(account);
+    }
+
+    @Nullable
     Tally remove(String account) {
         last = null;
         return byAccount.remove(account);
@@ -58,7 +65,8 @@ final class Tallies implements Figure.Sink {
         if (fault != null) findings.addAccount(Finding.Kind.BALANCE, account, fault);
     }
 
-    private static @Nullable String fault(@Nullable Tally tally, @Nullable AccountRow before, AccountRow after) {
+    /** Null if there is none. */
+    static @Nullable String fault(@Nullable Tally tally, @Nullable AccountRow before, AccountRow after) {
         if (tally != null && !tally.currency.equals(after.currency())) {
             return "is in " + after.currency() + ", but its entries are in " + tally.currency;
         }

@@ -78,10 +78,12 @@ final class Watch implements AutoCloseable {
         long fresh = view.lastPosition() - tail.position();
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
         if (interval != null && fresh > MAX_TALLIED_RECORDS) close();
+        boolean leads = site.leads(findings.shard());
+        byte[] rowsRead = leads ? site.rowsRead(findings.shard()) : new byte[0];
         tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.tallies());
         if (broken.isEmpty()) broken = tail.broken();
-        boolean leads = site.leads(findings.shard());
         if (interval != null) {
+            interval.note(rowsRead);
             if (leads && takenNanos - interval.startNanos() < INTERVAL.toNanos()
                     && interval.tallies().all().size() < MAX_TALLIED_ACCOUNTS) {
                 return fresh;

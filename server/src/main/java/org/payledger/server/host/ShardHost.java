@@ -21,6 +21,7 @@ import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.shard.Shard;
@@ -114,6 +115,11 @@ public final class ShardHost {
         }, () -> result
                 .completeExceptionally(new Unavailable("this replica of shard " + number + " is behind", false)));
         return result;
+    }
+
+    /** See {@link ReadLog#take}. */
+    public CompletableFuture<Encoder> takeReads() {
+        return locally((_, _) -> state.get().reads().take());
     }
 
     public StoreUsage usage() {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.Store;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
@@ -12,15 +13,15 @@ import org.payledger.storage.files.Disk;
 
 /** A replica's ledger and the store under it, which are replaced together. Only the replica's own calls change them. */
 final class ShardState {
-    record Open(Shard shard, DurableStore store) {}
+    record Open(Shard shard, DurableStore store, ReadLog reads) {}
 
     private final Storage storage;
     private final Path directory;
-    private final Function<DurableStore, Shard> shards;
+    private final Function<Store, Shard> shards;
     private volatile @Nullable Open open;
     private volatile boolean suspect;
 
-    ShardState(Storage storage, Path directory, Function<DurableStore, Shard> shards) {
+    ShardState(Storage storage, Path directory, Function<Store, Shard> shards) {
         this.storage = storage;
         this.directory = directory;
         this.shards = shards;
@@ -54,7 +55,8 @@ final class ShardState {
         DurableStore store = old == null ? openStore() : old.store();
         try {
             if (checkpoint != null) store.restore(checkpoint);
-            open = new Open(shards.apply(store), store);
+            ReadLog reads = new ReadLog(store);
+            open = new Open(shards.apply(reads), store, reads);
         } finally {
             if (open == null) store.close();
         }

@@ -60,6 +60,12 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
     }
 
     @Override
+    public byte[] rowsRead(int shard) {
+        ShardHost host = hosts.get(shard);
+        return host == null ? new byte[0] : host.takeReads().join().take();
+    }
+
+    @Override
     public void halt(int shard, DamagedStore cause) {
         ShardHost host = hosts.get(shard);
         if (host == null) return;

@@ -22,6 +22,7 @@ import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.host.ReadLog;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
@@ -42,6 +43,7 @@ final class Rig implements AutoCloseable {
         final Map<Place, byte[]> altered = new ConcurrentHashMap<>();
         final Peers peers = new Peers(this);
         volatile boolean down;
+        private final List<ReadLog> reads = new ArrayList<>();
         private final int number;
         private volatile Handler handler = (_, _, responder) -> responder.refuse("not started");
 
@@ -57,6 +59,13 @@ final class Rig implements AutoCloseable {
         public CompletableFuture<StoreView> view(int shard) {
             synchronized (ledger) {
                 return CompletableFuture.completedFuture(new AlteredView(stores.get(shard).view(), shard, altered));
+            }
+        }
+
+        @Override
+        public byte[] rowsRead(int shard) {
+            synchronized (ledger) {
+                return reads.get(shard).take().take();
             }
         }
 
@@ -168,7 +177,8 @@ final class Rig implements AutoCloseable {
     Rig(Path directory) {
         ledger = new MemoryLedger(SHARDS, shard -> nodes.stream().map(node -> {
             node.stores.add(storage.open(directory.resolve(node.number + "-" + shard)));
-            return node.stores.getLast();
+            node.reads.add(new ReadLog(node.stores.getLast()));
+            return node.reads.getLast();
         }).toList());
         gateway = ledger.gateway(loop);
         janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();
