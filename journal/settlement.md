@@ -1,0 +1,34 @@
+# Matching settlement reports
+
+## The problem
+
+Ten million rows must be matched in two minutes and bounded memory, in both directions. The report's clock is the
+processor's, and the ledger hears of each movement later, perhaps out of order.
+
+## Options
+
+| Option | For 10 million rows | Finds rows missing from the report |
+|---|---|---|
+| Look up each row's payment | 40,000 to 90,000 look-ups/s were measured, so 110 to 250 s | No |
+| Hold one side in a hash table | Not built; several GB | Yes |
+| **Read the feed, and spill both sides to disk by payment** | 92 s in a 256 MB heap | Yes |
+
+Each partition of the feed is cut by time, so that six shards still fill eight readers. Only payments that began before
+the period, or that differ, are looked up.
+
+Rows that name a key still need a look-up each, since the feed has no keys. A report of nothing but keys took 263 s with
+512 requests in flight and 152 s with 4,096, which misses the goal. The last 25 s are grouping on one thread. All runs
+were single, on a busy machine.
+
+## Dates are not read
+
+Taking the period from the report's first and last rows would hide a missing first or last row, and spreadsheets
+rewrite dates ambiguously. So the period is given on the command line, and defaults to the whole ledger.
+
+## Wrong guesses
+
+- At first a row could match a fact that arrived any time after the period. A report then passed for a period before
+  its payments existed. Both edges now allow the same lateness.
+- Refusing all scientific notation was too strict: `1.000E+01` has every digit down to the cent. Only numbers that
+  may have been rounded are refused.
+- Counting a spreadsheet's total row among the rows not compared made the result differ from the original's.
