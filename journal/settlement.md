@@ -9,7 +9,7 @@ processor's, and the ledger hears of each movement later, perhaps out of order.
 
 | Option | For 10 million rows | Finds rows missing from the report |
 |---|---|---|
-| Look up each row's payment | 40,000 to 90,000 look-ups/s were measured, so 110 to 250 s | No |
+| Look up each row's payment | Not built; the look-ups by key below ran at about 40,000 to 80,000/s, so 125 to 250 s | No |
 | Hold one side in a hash table | Not built; several GB | Yes |
 | **Read the feed, and spill both sides to disk by payment** | 92 s in a 256 MB heap | Yes |
 
