@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.payledger.consensus.log.Device;
-import org.payledger.consensus.log.SharedJournal;
 import org.payledger.consensus.replica.Home;
 import org.payledger.consensus.replica.NodeConsensus;
 import org.payledger.net.Network;
@@ -15,10 +14,7 @@ import org.payledger.net.Network;
 public interface Consensus extends AutoCloseable {
     /** Starts to serve a node's peers. */
     static Consensus start(ConsensusOptions options, Network network) {
-        Device device = Boolean.getBoolean("payledger.sharedJournal")
-                ? new SharedJournal(options.directory())
-                : Device.REAL;
-        return new NodeConsensus(options, network, device);
+        return new NodeConsensus(options, network, Device.REAL);
     }
 
     /**

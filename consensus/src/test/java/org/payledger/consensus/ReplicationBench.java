@@ -68,7 +68,8 @@ class ReplicationBench {
         System.out.println(step(2_000, true));
         System.out.println("silent leader: " + failover(() -> silent = true));
         silent = false;
-        while (writers.subList(0, GROUPS).stream().anyMatch(writer -> writer.replica().status().phase() != Phase.FOLLOWING))
+        while (writers.subList(0, GROUPS).stream()
+                .anyMatch(writer -> writer.replica().status().phase() != Phase.FOLLOWING))
             LockSupport.parkNanos(1_000_000);
         spreadLeaders();
         System.out.println("closed leader: " + failover(() -> CompletableFuture.runAsync(networks.getFirst()::close)));

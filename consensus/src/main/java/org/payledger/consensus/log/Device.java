@@ -3,7 +3,6 @@ package org.payledger.consensus.log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 
 /** How a log reaches the disk. Tests put a failing or hanging disk in its place. */
 @FunctionalInterface
@@ -16,9 +15,4 @@ public interface Device {
 
     /** Writes the bytes, and returns when they are durable. */
     void persist(FileChannel file, ByteBuffer bytes, long offset) throws IOException;
-
-    /** The same, for a device that needs the file's name. */
-    default void persist(Path path, FileChannel file, ByteBuffer bytes, long offset) throws IOException {
-        persist(file, bytes, offset);
-    }
 }

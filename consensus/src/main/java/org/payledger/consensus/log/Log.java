@@ -271,7 +271,7 @@ public final class Log implements Closeable {
         ByteBuffer bytes = batch.finish(serial + 1, zerosUpTo);
         segment.allocated = Math.max(segment.allocated, segment.end + bytes.remaining());
         try {
-            device.persist(segment.path, segment.channel, bytes, segment.end);
+            device.persist(segment.channel, bytes, segment.end);
         } catch (IOException e) {
             // After a failed fsync the page cache may show bytes that are not on the disk and never will be.
             try {
