@@ -100,7 +100,7 @@ public final class Shard {
         resends.begin(deliveryId);
         Decoder in = new Decoder(frame);
         long stamp = Frames.open(in);
-        if (stamp > header.clock) advanceTo(stamp);
+        if (stamp >= header.clock) advanceTo(stamp + 1);
         if (reply) Frames.start(replies);
         while (in.hasMore()) {
             for (Command command : lookahead.next(in)) {
