@@ -165,6 +165,12 @@
         <configuration>
           <fork>true</fork>
           <parameters>true</parameters>
+          <!-- Each compiler lives for seconds, too short for the optimising JIT to pay for itself. -->
+          <compilerArgs>
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
+            <arg>-J-Xms256m</arg>
+          </compilerArgs>
         </configuration>
       </plugin>
       <plugin>
@@ -215,7 +221,7 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <compilerArgs>
+              <compilerArgs combine.children="append">
                 <arg>-Werror</arg>
                 <arg>-Xlint:all,-processing,-serial,-classfile,-try,-restricted,-path</arg>
                 <arg>-XDcompilePolicy=simple</arg>
