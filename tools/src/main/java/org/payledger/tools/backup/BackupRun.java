@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -120,14 +119,9 @@ final class BackupRun {
         List<NodeFailure> failed = new ArrayList<>();
         for (Future<T> future : futures) {
             try {
-                results.add(future.get());
-            } catch (ExecutionException e) {
-                switch (e.getCause()) {
-                    case NodeFailure failure -> failed.add(failure);
-                    case IOException failure -> throw failure;
-                    case RuntimeException failure -> throw failure;
-                    case null, default -> throw new IllegalStateException(e);
-                }
+                results.add(Tasks.resultOf(future));
+            } catch (NodeFailure e) {
+                failed.add(e);
             }
         }
         if (failed.isEmpty()) return results;

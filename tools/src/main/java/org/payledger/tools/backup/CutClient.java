@@ -38,7 +38,7 @@ final class CutClient implements AutoCloseable {
     private final HttpClient http;
     private final String apiKey;
     /** Fair, so that every shard moves on and no node takes its cut for abandoned. */
-    private final Semaphore reads = new Semaphore(8, true);
+    private final Semaphore reads = new Semaphore(16, true);
 
     CutClient(ClusterOptions cluster) {
         apiKey = cluster.apiKey();

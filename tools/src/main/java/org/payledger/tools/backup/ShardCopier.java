@@ -6,6 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.CutRoutes.CutState;
@@ -21,6 +26,7 @@ import org.payledger.tools.backup.CutClient.NodeFailure;
  * @param copied told of each part's bytes, on any thread
  */
 record ShardCopier(CutClient client, Vault vault, boolean reread, LongConsumer copied) {
+    private static final int PARTS_AHEAD = 4;
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** Waits for a cut that has been asked for, and copies the files that the vault lacks. */
@@ -37,11 +43,11 @@ record ShardCopier(CutClient client, Vault vault, boolean reread, LongConsumer c
         }
         Backup.Part part = new Backup.Part(node, cut.manifest());
         try {
-            Path manifest = download(node, cut.id(), part.manifest());
+            Path manifest = download(node, cut.id(), part.manifest(), 0);
             CheckpointFiles files = new CheckpointFiles(manifest);
             for (String name : files.names()) {
                 if (isHeld(files, name)) continue;
-                Path copy = download(node, cut.id(), name);
+                Path copy = download(node, cut.id(), name, files.bytesOf(name));
                 files.verify(name, copy);
                 keep(copy, name);
             }
@@ -63,11 +69,19 @@ record ShardCopier(CutClient client, Vault vault, boolean reread, LongConsumer c
         }
     }
 
-    private Path download(String node, String cut, String name) throws IOException, NodeFailure, InterruptedException {
+    /** Asks for a few parts ahead, as far as the file is known to go, and then for one at a time until it ends. */
+    private Path download(String node, String cut, String name, long knownBytes)
+            throws IOException, NodeFailure, InterruptedException {
         Path draft = vault.files().resolve(name + ".draft");
-        try (OutputStream out = Files.newOutputStream(draft)) {
-            for (int part = 0, length = CutRoutes.PART_BYTES; length == CutRoutes.PART_BYTES; part++) {
-                byte[] bytes = client.read(node, cut, name, part);
+        Queue<Future<byte[]>> asked = new ArrayDeque<>();
+        try (OutputStream out = Files.newOutputStream(draft);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int next = 0, length = CutRoutes.PART_BYTES; length == CutRoutes.PART_BYTES;) {
+                while (asked.isEmpty() || (asked.size() < PARTS_AHEAD && next <= knownBytes / CutRoutes.PART_BYTES)) {
+                    int part = next++;
+                    asked.add(threads.submit(() -> client.read(node, cut, name, part)));
+                }
+                byte[] bytes = Tasks.resultOf(asked.remove());
                 out.write(bytes);
                 length = bytes.length;
                 copied.accept(length);

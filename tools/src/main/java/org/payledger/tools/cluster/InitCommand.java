@@ -46,7 +46,9 @@ public final class InitCommand implements Callable<Integer> {
                 describeReplicas(map));
         for (Member member : map.members())
             out.printf("  %s  %s%n", directory.root().resolve("node-" + member.id()), member.url());
-        out.println("Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
+        out.println(map.member(0).peer().isLoopback()
+                ? "Start them with `payledger up --dir " + directory.root() + "`."
+                : "Copy each directory to its machine, once, and run `payledger node --dir DIRECTORY` there.");
         out.println("Clients need " + directory.accessFile() + (security.tls() ? " and ca.pem." : "."));
         out.flush();
     }
