@@ -9,8 +9,16 @@ public final class JvmOptions {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final String COMMON = """
             # Read by `payledger node`. The node sizes its threads and caches by these cores and this heap.
-            -XX:+UseG1GC
-            -XX:MaxGCPauseMillis=15
+            -XX:+UseParallelGC
+            # Nearly everything dies young, so the young generation is small and fixed, and its pauses are short.
+            -XX:NewRatio=7
+            -XX:-UseAdaptiveSizePolicy
+            -XX:InitialSurvivorRatio=6
+            -XX:MaxTenuringThreshold=4
+            -XX:InitialTenuringThreshold=4
+            # Without these, loading and compiling classes causes full collections.
+            -XX:MetaspaceSize=256m
+            -XX:SweeperThreshold=60
             -XX:+UseCompactObjectHeaders
             -XX:+UseTransparentHugePages
             -XX:+ExitOnOutOfMemoryError
@@ -42,7 +50,7 @@ public final class JvmOptions {
                 -XX:ActiveProcessorCount=%d
                 -Xms%dm
                 -Xmx%dm
-                """.formatted(Math.ceilDiv(CORES, nodes), heapMb / 4, heapMb);
+                """.formatted(Math.ceilDiv(CORES, nodes), heapMb, heapMb);
     }
 
     /** Every node leads as many shards. More would thin the batches, and fewer would leave cores idle. */
