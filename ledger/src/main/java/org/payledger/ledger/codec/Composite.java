@@ -33,8 +33,8 @@ interface Composite {
         public void write(Encoder out, Object value) {
             List<?> list = (List<?>) value;
             out.writeInt(list.size());
-            for (Object each : list) {
-                element.write(out, each);
+            for (int i = 0; i < list.size(); i++) {
+                element.write(out, list.get(i));
             }
         }
 

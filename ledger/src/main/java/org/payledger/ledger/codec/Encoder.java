@@ -72,7 +72,22 @@ public final class Encoder {
     }
 
     public void writeString(String value) {
-        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        int start = size;
+        int length = value.length();
+        writeInt(length);
+        reserve(length);
+        // Nearly all text is ASCII, which needs no array of its own.
+        int bits = 0;
+        for (int i = 0; i < length; i++) {
+            char next = value.charAt(i);
+            bits |= next;
+            bytes[size + i] = (byte) next;
+        }
+        size += length;
+        if (bits >= 0x80) {
+            size = start;
+            writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     public void writeBytes(byte[] value) {

@@ -6,10 +6,11 @@ import java.util.List;
 public record Leg(String account, String currency, long amount) {
     /** Whether the legs sum to zero in each currency. */
     public static boolean balanced(List<Leg> legs) {
-        for (Leg leg : legs) {
+        for (int i = 0; i < legs.size(); i++) {
             long net = 0;
-            for (Leg other : legs) {
-                if (other.currency.equals(leg.currency)) net = Math.addExact(net, other.amount);
+            for (int j = 0; j < legs.size(); j++) {
+                Leg other = legs.get(j);
+                if (other.currency.equals(legs.get(i).currency)) net = Math.addExact(net, other.amount);
             }
             if (net != 0) return false;
         }

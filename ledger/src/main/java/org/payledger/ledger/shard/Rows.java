@@ -6,12 +6,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /** One table's rows as values of one type. */
-record Rows<V>(Store store, Table table, Codec<V> codec) {
+record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder) {
     record Row<V>(byte[] key, V value) {}
 
     /** @param next the key of the row after these, or empty */
@@ -25,7 +26,7 @@ record Rows<V>(Store store, Table table, Codec<V> codec) {
     record Present() {}
 
     Rows(Store store, Table table, Class<V> type) {
-        this(store, table, Codec.of(type));
+        this(store, table, Codec.of(type), new Encoder(128));
     }
 
     @Nullable
@@ -35,7 +36,8 @@ record Rows<V>(Store store, Table table, Codec<V> codec) {
     }
 
     void put(byte[] key, V value) {
-        store.put(table, key, codec.encode(value));
+        codec.write(encoder, value);
+        store.put(table, key, encoder.take());
     }
 
     void delete(byte[] key) {

@@ -45,7 +45,7 @@ public final class JvmOptions {
     /** For one of several nodes on this machine, with as much again left for whatever else runs here. */
     static String forSharedMachine(int nodes) {
         long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 4096);
+        long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 8192);
         return COMMON + """
                 -XX:ActiveProcessorCount=%d
                 -Xms%dm
