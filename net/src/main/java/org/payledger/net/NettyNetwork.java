@@ -9,7 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.nio.NioIoHandler;
+import java.time.Duration;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -50,12 +50,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     /** Makes a network that can call out. Peers can call in once it {@linkplain #listen listens}. */
     public NettyNetwork(int self, byte[] secret, @Nullable Tls tls, Directory directory, int threads) {
+        this(self, secret, tls, directory, threads, Duration.ZERO);
+    }
+
+    /** Makes a network whose threads, when busy, poll at most {@code gather} apart. */
+    public NettyNetwork(int self, byte[] secret, @Nullable Tls tls, Directory directory, int threads, Duration gather) {
         this.self = self;
         this.secret = secret.clone();
         this.tls = tls;
         this.directory = directory;
         loops = new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("net", true),
-                NioIoHandler.newFactory());
+                Gathering.loops(gather));
     }
 
     /** Accepts peers on an address, and returns the port, which is of interest if the address gave 0. */

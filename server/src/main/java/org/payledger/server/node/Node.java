@@ -106,7 +106,7 @@ public final class Node implements AutoCloseable {
 
         var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
                 this::addressOf,
-                tuning.peerLoops()));
+                tuning.peerLoops(), tuning.peerGather()));
         network.listen(config.peerListen().resolve());
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),

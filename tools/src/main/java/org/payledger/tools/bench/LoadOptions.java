@@ -60,8 +60,8 @@ final class LoadOptions {
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for every three cores.")
     private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
 
-    @Option(names = "--connections", paramLabel = "N", description = "The most to each node. Default: 2048")
-    private int connections = 2048;
+    @Option(names = "--connections", paramLabel = "N", description = "The most to each node. Default: 4096")
+    private int connections = 4096;
 
     @Option(names = "--pipeline", paramLabel = "N", description = "The most requests in flight on one connection. Default: 1")
     int pipeline = 1;

@@ -8,7 +8,7 @@ import org.payledger.tools.load.LoadSettings;
 /**
  * The cluster under load.
  *
- * @param servers its processes, if the run started them
+ * @param servers its processes, if they are on this machine
  * @param midway the fault to cause halfway through a step
  * @param cleanUp stops and removes a cluster that the run started
  */

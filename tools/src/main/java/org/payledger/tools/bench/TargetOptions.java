@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.load.LoadSettings;
 import picocli.CommandLine.Mixin;
@@ -29,6 +30,9 @@ final class TargetOptions {
     @Option(names = "--kill-node", paramLabel = "I", description = "Kill this node of it (from 0) halfway through.")
     private @Nullable Integer killed;
 
+    @Option(names = "--pids", split = ",", paramLabel = "PID", description = "A named cluster's processes on this machine, to report their CPU time.")
+    private List<Long> pids = List.of();
+
     @Mixin
     private ClusterOptions named;
 
@@ -42,7 +46,7 @@ final class TargetOptions {
                 "--nodes, --shards, --port, --scratch and --kill-node are for a temporary cluster, not a named one");
         return new Target(LoadSettings.of(named.urls(), named.apiKey()).trusting(named.ca().orElse(null)),
                 named.webhookSecret(),
-                List.of(), () -> {}, () -> {});
+                pids.stream().map(pid -> ProcessHandle.of(pid).orElseThrow(() -> new CommandFailure("no process " + pid))).toList(), () -> {}, () -> {});
     }
 
     private Target start(int count) throws IOException, InterruptedException {
