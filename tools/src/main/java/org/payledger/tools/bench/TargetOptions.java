@@ -46,7 +46,10 @@ final class TargetOptions {
                 "--nodes, --shards, --port, --scratch and --kill-node are for a temporary cluster, not a named one");
         return new Target(LoadSettings.of(named.urls(), named.apiKey()).trusting(named.ca().orElse(null)),
                 named.webhookSecret(),
-                pids.stream().map(pid -> ProcessHandle.of(pid).orElseThrow(() -> new CommandFailure("no process " + pid))).toList(), () -> {}, () -> {});
+                pids.stream()
+                        .map(pid -> ProcessHandle.of(pid).orElseThrow(() -> new CommandFailure("no process " + pid)))
+                        .toList(),
+                () -> {}, () -> {});
     }
 
     private Target start(int count) throws IOException, InterruptedException {
