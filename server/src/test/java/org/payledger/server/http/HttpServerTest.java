@@ -11,10 +11,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -130,6 +133,31 @@ class HttpServerTest {
         Wire wire = connect().send(request);
         assertThat(wire.read().text("code")).isEqualTo("invalid_request");
         assertThat(wire.atEnd()).isTrue();
+    }
+
+    @Test
+    void mutatedAndCutOffStreamsLeaveNothingBehind() throws IOException, InterruptedException {
+        HttpServer server = start(Limits.DEFAULT);
+        byte[] stream = ("POST /echo HTTP/1.1\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\nabc"
+                + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"
+                + "GET /names/%41/text?a=b HTTP/1.1\r\nAuthorization: Bearer admin\r\n\r\n").getBytes(UTF_8);
+        Random random = new Random(1);
+        for (int round = 0; round < 2000; round++) {
+            byte[] mutated = Arrays.copyOf(stream,
+                    random.nextBoolean() ? stream.length : 1 + random.nextInt(stream.length));
+            mutated[random.nextInt(mutated.length)] = random.nextBoolean()
+                    ? (byte) random.nextInt()
+                    : stream[random.nextInt(stream.length)];
+            try (Socket socket = new Socket(server.address().getAddress(), server.address().getPort())) {
+                socket.getOutputStream().write(mutated);
+                socket.shutdownOutput();
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).doesNotContain("HTTP/1.1 5");
+            }
+        }
+        while (registry.get("payledger.http.in.flight").gauge().value() > 0) {
+            Thread.sleep(10);
+        }
+        assertThat(registry.get("payledger.http.requests").tag("status", "400").counters()).isNotEmpty();
     }
 
     @Test

@@ -1,0 +1,41 @@
+# The HTTP layer
+
+## Problem
+
+The standard mix at 100,000 payments/s is 280,000 requests/s, and batches should carry a million payments/s. Each request
+must also be parsed strictly, and each replay must match byte for byte.
+
+## Where the time goes
+
+A profile of one node under the standard mix, one request at a time on each connection (busy machine): the HTTP threads
+took 25% of its CPU. System calls were 9.5 of those points, Netty's request decoder 1.2, parsing JSON 0.6, writing it
+1.4, signatures 0.5 and metrics 0.4. So the decoder and Jackson stay: replacing both could win under 3%. What helps is
+fewer system calls. Each loop turn ends with one write for each connection, whatever it has to say.
+
+| for each payment (thread CPU time, best of 25 rounds) | first version | names encoded once, one copy (427ae9e) |
+|---|---|---|
+| Parsing and checking a batch item | 0.5 µs | the same |
+| Writing a batch item | 0.74 µs | 0.63 µs |
+| Writing a single answer | 0.91 µs, 2,524 B allocated | 0.59 µs, 1,436 B |
+
+Native epoll and io_uring were not tried.
+
+## Choices
+
+- **A replay is rendered again from the journal**, not stored. A stored answer is about 400 B against the 160 B that a
+  whole payment may take. The price is that these documents can never change shape within a key's life.
+- **Syntax first, meaning later.** A body is read into a small tree, and fields are checked as they are asked for. A
+  parser that fills records directly would be a little faster, but a repeated field would end the whole batch, and an
+  item's `body` may come before its `path`.
+- **Unknown query parameters are errors.** Ignoring a misspelt `as_of` answers a different question.
+- **API keys are checked against a copy on each node.** Asking their shard on each request would put one shard on every
+  payment's path. Signed tokens need no look-up but cannot be revoked. A key that a node does not know triggers one
+  shared read, so new keys work at once and only revocation waits for the next poll.
+
+## What failed
+
+- Requests whose caller has gone were to be cancelled through their futures. The gateway has packed them into frames by
+  the end of the same loop turn, so cancelling only freed their share of the budget while the work went on. It was taken
+  out. [Admission](overload.md) bounds such work to half a second's worth.
+- The JDK's list of ISO 4217 currencies lacks UYW. The independent check found it.
+- Limits counted requests in flight but not their answers, so a caller could pipeline large reads and never take them.
