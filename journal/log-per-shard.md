@@ -50,7 +50,7 @@ the hand-offs that we could reach:
   a second beside 2 KB entries, CPU for each entry went from 25% above that of entries alone to no measurable difference.
   Such a read waits for an fsync, as a write does.
 
-An entry costs about the same at 2 KB as at 16 KB, so what remains is fewer, larger entries, which is the shard host's
+An entry of 16 KB costs only a quarter more than one of 2 KB, so what remains is fewer, larger entries, which is the shard host's
 policy. Direct I/O saved a further 20-50 µs of CPU for each fsync in the loop above. We left it, since the JDK offers it
 only through an unsupported option that some file systems refuse.
 
