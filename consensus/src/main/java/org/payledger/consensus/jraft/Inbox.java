@@ -59,7 +59,7 @@ final class Inbox {
         try {
             request = Wire.parseRequest(bytes);
         } catch (InvalidProtocolBufferException e) {
-            responder.refuse(e.getMessage() + "");
+            responder.refuse(String.valueOf(e.getMessage()));
             return;
         }
         if (request instanceof PingRequest) {

@@ -214,11 +214,11 @@ public final class JRaftEngine implements Engine {
                     if (status.isOk()) {
                         result.complete(null);
                     } else {
-                        result.completeExceptionally(new ConsensusException(status.getErrorMsg() + ""));
+                        result.completeExceptionally(new ConsensusException(String.valueOf(status.getErrorMsg())));
                     }
                 });
             } catch (RuntimeException e) {
-                result.completeExceptionally(new ConsensusException(e.getMessage() + ""));
+                result.completeExceptionally(new ConsensusException(String.valueOf(e.getMessage())));
             }
         });
         return result;

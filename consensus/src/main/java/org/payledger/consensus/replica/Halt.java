@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.log.Damaged;
@@ -38,8 +39,10 @@ final class Halt extends Exception {
     static Halt of(Throwable failure) {
         return switch (unwrap(failure)) {
             case Halt halt -> halt;
-            case Damaged damaged -> new Halt(Remedy.REBUILD, damaged.getMessage() + "");
-            case UnknownFormat unknown -> new Halt(Remedy.REOPEN, unknown.getMessage() + "");
+            case Damaged damaged -> new Halt(Remedy.REBUILD, String.valueOf(damaged.getMessage()));
+            case UnknownFormat unknown -> new Halt(Remedy.REOPEN, String.valueOf(unknown.getMessage()));
+            case FileSystemException named when named.getReason() == null ->
+                new Halt(Remedy.REOPEN, "its disk failed: " + named);
             case IOException io -> new Halt(Remedy.REOPEN, "its disk failed: " + io.getMessage());
             case Throwable other -> new Halt(Remedy.REOPEN, other.toString(), other);
         };

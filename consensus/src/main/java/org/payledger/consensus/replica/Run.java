@@ -126,12 +126,13 @@ final class Run<A> implements AutoCloseable {
             targetIndex = Math.max(applied, engine.leaderCommitIndex());
         }
         int leader = engine.leader();
+        Member self = holdings.log().self();
         Phase phase;
         if (leads) {
             phase = Phase.LEADING;
-        } else if (!vouched || !members.contains(holdings.log().self())) {
+        } else if (!vouched || !holdings.configuration().contains(self)) {
             phase = Phase.REJOINING;
-        } else if (leader == ReplicaStatus.NO_LEADER || now - caughtUpAtNanos >= LAG_NANOS) {
+        } else if (leader == ReplicaStatus.NO_LEADER || !members.contains(self) || now - caughtUpAtNanos >= LAG_NANOS) {
             phase = Phase.CATCHING_UP;
         } else {
             phase = Phase.FOLLOWING;

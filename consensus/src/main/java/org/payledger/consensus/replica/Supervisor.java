@@ -282,7 +282,7 @@ final class Supervisor<A> implements Runnable {
                 && next.members().equals(before.members())) {
             return;
         }
-        if (next.phase() == Phase.LEADING)
+        if (next.phase() == Phase.LEADING && before.phase() != Phase.LEADING)
             LOG.info("This node leads group {} on nodes {}", setting.group(), next.members());
         machine.changed(next);
     }
