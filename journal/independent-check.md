@@ -1,0 +1,83 @@
+# The independent check
+
+## The problem
+
+The ledger's own tests were written with the ledger, so they share its author's reading of the rules. The simulation
+replaces the log, the network and the disk with models. Neither can show that real processes keep the promises. So
+`payledger chaos` was written from the published contract by an author who wrote none of the ledger, server, storage or
+consensus code. A test forbids its model to import anything else in the project. That is why the money function is
+written again there.
+
+## How a read is bounded
+
+The hard part is saying what a read may show when thousands of writes have unknown outcomes. These were weighed on paper;
+only the last was built.
+
+| Option | Against it |
+|---|---|
+| Search for a linearization | Exponential in the open requests, and a storm has 750,000. Split reads are not linearizable anyway |
+| Bound each balance by requests alone | A write whose reply was lost stays "maybe" until it is settled, so the bounds are widest during faults, when they matter. Repayments and expiries have no request at all |
+| **Check the feed against the requests, then use its order** | It trusts the feed's order, so that is checked against real time too |
+
+A shard commits in order. So a transaction committed after every earlier one was sent, and before any later one was
+answered. That gives every transaction a narrow window, and a read must equal the sum of one prefix per shard within
+those windows. Up to 512 combinations are matched exactly; beyond that, the read must lie between their extremes. Checking
+10.9 million requests and 4.4 million transactions takes about a minute.
+
+## The promises, and how each is checked
+
+| Promise | Check |
+|---|---|
+| One result per key | All final answers to a body are the same bytes; other bodies get `idempotency_key_reused`; at most one is not marked as a replay. Every key is sent again after the faults |
+| Never lost, never twice | The feed holds each acknowledged write once, with the model's entries, and nothing that no client was told of |
+| Sums to zero | Each transaction, each snapshot's totals, and each listing of balances added up by the client |
+| No overdraft | Every debit and hold is replayed in ledger time across shards. A voluntary debit must find the debt paid |
+| Fresh reads | Balances, available funds, payments, keys and holds, within the windows above |
+| True refusals | Each code has its own test. For `insufficient_funds`, the least that the account could have had in the request's window must be too little |
+| Facts only move forward | Each fact posts the change in the money function; a look-up lies between the facts acknowledged and the facts sent; no later look-up shows less |
+| Holds, reversals, refunds | Each ends or happens once; no capture after expiry, no expiry early, none forgotten |
+| Snapshots | Hold all that was acknowledged and nothing sent later; equal the feed at that time when listed during and after the faults |
+| Statements, payment lists, the feed | Paged through faults and through any node, then compared with the final feed |
+| Recovery | No process exits; every node is healthy within 90 s of each fault; `verify` and the audit find nothing |
+
+Two checks were made once, with throwaway scripts. 1,267 probes took the HTTP contract line by line, with totals beyond 64
+bits and mangled cursors. And all clocks of a real cluster were moved forward in 13 steps to 400 days, with two restarts:
+keys replayed up to day 30 and were new after day 32, while old payment ids and snapshots kept working.
+
+## Planted bugs
+
+Each was switched on alone in a copy of the code, for one run of ten faults at 500 payments/s. All five were caught in
+their first run. The numbers count failed checks.
+
+| Bug | Caught by |
+|---|---|
+| Acknowledge before replication | Never lost (82), one result per key (73), fresh reads (82), and five more |
+| Skip the claim | One result per key (957), never twice (815), and four more |
+| Read without a quorum | Fresh reads alone (15); the first came from a leader that could send but not hear |
+| Drop a refusal's record | One result per key (272) |
+| Vote from an empty disk | Never lost (2,046), one result per key (2,379), and nine more |
+
+## Findings
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A new shard has one member at first, so "the median clock" was that node's own. A year's error there could have expired every key in the ledger | Reading the code. `add-shards-clock-ahead` was written for it, but never hit the short window in four runs | 62b44ff |
+| After three incoherent reads, a split account's `balance` came from one instant and its `held` and `owed` from another | Reading the code | 5706936 |
+| Slot moves were sized by their total time, so on a slow machine they shrank to one slot each. Adding shards for 10,000 accounts took from 5 s to over 2 minutes | `add-shard` | 62b44ff |
+| After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | Checkpoints also follow 3 s of applying |
+| The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | Both fixed |
+| Under overload, refusals reach clients late | `chaos overload` | Open; see [testing](../docs/testing.md) |
+
+## What the check missed, and wrong guesses
+
+- A review of the code found bugs that these runs had not: an account created during a slot move could lose its funding
+  entry, and a merchant's list omitted payments that were all fee. The first needs a rare race, and the workload never
+  made the second. It does now.
+- Two keyed refunds with one refund id both got 201. The check would have flagged some of those, but had been loosened
+  to allow a refund that moves nothing, on the guess that this was meant. It now demands that an id is used once.
+- The check first demanded 202 for a fact that names a refused key. The contract is silent, and 404 with an exception is
+  the better answer. The check now accepts that only once the key has a result; the API's author reviewed the change.
+- A 23 s wait after `kill-all` was reported as slow recovery. The timeline showed a second fault on top of the first.
+- Expected: wrong answers in the first runs. There were none. The faults found lay in timing, and in code that runs rarely.
+
+It does not cover five replicas, two faults on different nodes' disks at once, backups, or the Stripe endpoint.
