@@ -17,8 +17,8 @@ final class Inbound extends Link {
     private final String peer;
     private int node;
 
-    Inbound(Channel accepted, Pacer pacer, Services services, Complaints complaints) {
-        super(accepted.eventLoop(), pacer);
+    Inbound(Channel accepted, Services services, Complaints complaints) {
+        super(accepted.eventLoop());
         this.services = services;
         this.complaints = complaints;
         this.peer = String.valueOf(accepted.remoteAddress());
@@ -44,14 +44,13 @@ final class Inbound extends Link {
             return;
         }
         long id = message.id();
-        boolean paced = Service.isPaced(message.service());
         services.handle(message.service(), node, message.payload(), new Network.Responder() {
             @Override
             public void reply(byte[] reply) {
                 if (reply.length > Network.MAX_PAYLOAD_BYTES)
                     refuse("a reply of " + reply.length + " bytes is too large");
                 else
-                    send(new Message(Message.Kind.REPLY, 0, id, reply), paced);
+                    send(new Message(Message.Kind.REPLY, 0, id, reply));
             }
 
             @Override

@@ -8,6 +8,6 @@ public enum Lane {
     DATA,
     /** File transfers. */
     BULK,
-    /** Calls to shards, which go from every node to every other. Writes are paced once there are many peers. */
+    /** Calls to shards, which go from every node to every other. They never delay a log entry. */
     FRAMES
 }

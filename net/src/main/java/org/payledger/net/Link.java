@@ -30,12 +30,10 @@ abstract class Link extends ByteToMessageDecoder {
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final Runnable flush = this::flush;
     private final List<Message> batch = new ArrayList<>();
-    private final Pacer pacer;
     private boolean closed;
 
-    Link(EventLoop loop, Pacer pacer) {
+    Link(EventLoop loop) {
         this.loop = loop;
-        this.pacer = pacer;
     }
 
     abstract void opened(int node);
@@ -49,15 +47,8 @@ abstract class Link extends ByteToMessageDecoder {
     abstract void closed(@Nullable Throwable cause);
 
     final void send(Message message) {
-        send(message, false);
-    }
-
-    final void send(Message message, boolean paced) {
         outbox.add(message);
-        if (!flushDue.compareAndSet(false, true)) return;
-        if (paced) pacer.submit(flush);
-        else
-            execute(flush);
+        if (flushDue.compareAndSet(false, true)) execute(flush);
     }
 
     /** Returns false if the network has been closed. */

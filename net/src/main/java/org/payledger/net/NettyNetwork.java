@@ -5,7 +5,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
@@ -45,7 +44,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Services services = new Services();
     private final Complaints complaints = new Complaints();
     private final AtomicLong unsentBytes = new AtomicLong();
-    private final Map<EventLoop, Pacer> pacers = new ConcurrentHashMap<>();
     private final Map<Long, Outbound> links = new ConcurrentHashMap<>();
 
     /** Makes a network that can call out. Peers can call in once it {@linkplain #listen listens}. */
@@ -73,7 +71,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     protected void initChannel(Channel channel) {
                         if (tls != null) channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
                         channel.pipeline().addLast(new Handshake(self, secret, false),
-                                new Inbound(channel, pacerOf(channel.eventLoop()), services, complaints));
+                                new Inbound(channel, services, complaints));
                     }
                 }).bind(address).awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -136,13 +134,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return answer;
     }
 
-    private Pacer pacerOf(EventLoop loop) {
-        return pacers.computeIfAbsent(loop, Pacer::new);
-    }
-
     private Outbound dial(int node, Lane lane) {
-        EventLoop loop = loops.next();
-        var link = new Outbound(loop, pacerOf(loop), node, lane, unsentBytes, complaints);
+        var link = new Outbound(loops.next(), node, lane, unsentBytes, complaints);
         // Looking a name up may block, which an event loop must not.
         Thread.startVirtualThread(() -> {
             Address address = directory.addressOf(node);

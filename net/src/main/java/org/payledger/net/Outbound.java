@@ -45,8 +45,8 @@ final class Outbound extends Link {
     private volatile @Nullable CallFailed failure;
     private volatile long closedNanos;
 
-    Outbound(EventLoop loop, Pacer pacer, int node, Lane lane, AtomicLong nodeBytes, Complaints complaints) {
-        super(loop, pacer);
+    Outbound(EventLoop loop, int node, Lane lane, AtomicLong nodeBytes, Complaints complaints) {
+        super(loop);
         this.node = node;
         this.lane = lane;
         this.nodeBytes = nodeBytes;
@@ -87,7 +87,7 @@ final class Outbound extends Link {
             calls.remove(id);
             reply.completeExceptionally(new CallFailed(Reason.TIMED_OUT, "node " + node + " did not answer in time"));
         }, timeoutMillis, MILLISECONDS)));
-        send(message, Service.isPaced(service.ordinal()));
+        send(message);
         if (!watching) {
             watching = true;
             watchedReadNanos = lastReadNanos;

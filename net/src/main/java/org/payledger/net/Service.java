@@ -15,10 +15,5 @@ public enum Service {
     /** Frames on their way to another node. */
     RELAY,
     /** Reads of widely split accounts. */
-    SWEEP;
-
-    /** Whether its messages, in both directions, go through a {@link Pacer}. */
-    static boolean isPaced(int ordinal) {
-        return ordinal == SHARD.ordinal() || ordinal == RELAY.ordinal() || ordinal == SWEEP.ordinal();
-    }
+    SWEEP
 }
