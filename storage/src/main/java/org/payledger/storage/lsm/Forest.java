@@ -108,7 +108,7 @@ final class Forest {
         activeBytes -= bytes;
         frozenBytes.addAndGet(bytes);
         queue.require(() -> {
-            trees[tree].flush(newestMicros);
+            trees[tree].flush(newestMicros, storage.chunks, storage.maxActiveBytes());
             frozenBytes.addAndGet(-bytes);
         });
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything in a tree but its active memtable, at one moment, newest first. Keeps all of it alive. Immutable. */
 final class Layers extends Counted {
     final List<Memtable> frozen;
-    /** Repeats the last flush, for reads. */
+    /** Repeats some of the runs' newest rows, for reads. */
     final @Nullable Memtable cache;
     final Run[] runs;
     /** For each run, the highest key prefix in it or in any older run. */

@@ -118,9 +118,12 @@ final class Memtable extends Counted {
         return missing;
     }
 
-    /** The address of the newest version, below a mark's end, of a row's key. */
-    int newest(Row row, int end) {
-        return newest(Bytes.hash(row.key, row.keyOffset, row.keyLength), row.key, row.keyOffset, row.keyLength, end);
+    /** Points the row at the newest version, below a mark's end, of the key whose first version is given. */
+    void point(Row row, int firstVersion, int end) {
+        entries.point(row, firstVersion);
+        if (!entries.replaced(firstVersion)) return;
+        long hash = Bytes.hash(row.key, row.keyOffset, row.keyLength);
+        entries.point(row, newest(hash, row.key, row.keyOffset, row.keyLength, end));
     }
 
     private int newest(long hash, byte[] key, int offset, int length, int end) {

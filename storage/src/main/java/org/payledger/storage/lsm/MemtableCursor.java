@@ -45,8 +45,7 @@ final class MemtableCursor implements Cursor {
             int address = window[index++];
             if (address >= mark.end()) continue;
             lastAddress = address;
-            entries.point(row, address);
-            if (entries.replaced(address)) entries.point(row, memtable.newest(row, mark.end()));
+            memtable.point(row, address, mark.end());
             return row;
         }
     }

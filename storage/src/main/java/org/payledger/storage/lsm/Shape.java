@@ -71,7 +71,7 @@ record Shape(String name, Use use, boolean expires) {
         return use.filterBitsPerKey >= BloomFilter.DENSE_BITS_PER_KEY;
     }
 
-    /** Whether the last flushed memtable stays as a read cache. */
+    /** Whether flushed rows stay in a {@link RowCache}. */
     boolean cachesFlushed() {
         return use == Use.REWRITTEN || use == Use.LOG;
     }

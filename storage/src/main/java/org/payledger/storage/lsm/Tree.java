@@ -57,19 +57,26 @@ final class Tree {
         publish(frozen, layers.cache, List.of(layers.runs));
     }
 
-    /** Writes out the oldest frozen memtable. Flushes come one at a time. */
-    void flush(long newestMicros) throws IOException {
+    /** Writes out the oldest frozen memtable. Flushes and expiry come one at a time, and only they drop memtables. */
+    void flush(long newestMicros, ChunkPool pool, long maxCacheBytes) throws IOException {
         Layers before = layers;
         Memtable memtable = before.frozen.getLast();
         Run run = write(new MemtableCursor(memtable, memtable.mark(), Bytes.NONE, true), memtable.keys(), newestMicros,
                 before.runs.length == 0);
+        Memtable cache = null;
+        if (shape.cachesFlushed()) {
+            long rows = before.infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
+            Memtable old = shape.use() == Shape.Use.REWRITTEN ? before.cache : null;
+            cache = RowCache.after(memtable, old, rows, pool, maxCacheBytes);
+        }
         synchronized (this) {
             List<Run> runs = new ArrayList<>(List.of(layers.runs));
             if (run != null) runs.addFirst(run);
-            publish(layers.frozen.subList(0, layers.frozen.size() - 1), shape.cachesFlushed() ? memtable : null, runs);
+            publish(layers.frozen.subList(0, layers.frozen.size() - 1), cache, runs);
             considerMerge();
         }
         if (run != null) run.release();
+        if (cache != null) cache.release();
     }
 
     /** Drops the runs that hold only expired rows. */

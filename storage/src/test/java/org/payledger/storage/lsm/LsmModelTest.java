@@ -25,7 +25,7 @@ class LsmModelTest {
 
     private record Saved(long index, Model model) {}
 
-    @Property(tries = 30)
+    @Property
     void matchesTheModel(@ForAll @Size(min = 8, max = 24) List<Action> actions, @ForAll long seed,
             @ForAll @IntRange(min = 17, max = 22) int memoryBits) throws IOException {
         Path root = Files.createTempDirectory("store");

@@ -1,0 +1,60 @@
+package org.payledger.storage.lsm;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the memtable that a tree keeps for reads after a flush. Each of its rows is the newest that the runs hold for
+ * its key, so any may be left out. It is built in the background and never changes, so views share it.
+ */
+final class RowCache {
+    private final Memtable rows;
+    private final long maxBytes;
+
+    private RowCache(Memtable rows, long maxBytes) {
+        this.rows = rows;
+        this.maxBytes = maxBytes;
+    }
+
+    /** The flushed rows, and as many of the old cache's as fit. The caller releases it. */
+    static Memtable after(Memtable flushed, @Nullable Memtable old, long tableRows, ChunkPool pool, long maxBytes) {
+        // Copying a small share of a huge table would cost more than its few hits save.
+        if (old == null || tableRows * (old.bytes() / Math.max(1, old.keys())) > 2 * maxBytes) {
+            flushed.retain();
+            return flushed;
+        }
+        RowCache cache = new RowCache(new Memtable(pool, Math.max(flushed.keys(), old.keys())), maxBytes);
+        cache.copy(flushed, true);
+        cache.copy(old, false);
+        return cache.rows;
+    }
+
+    /** Tombstones are copied only from the flush, where they hide rows of the old cache. */
+    private void copy(Memtable source, boolean fromFlush) {
+        Memtable.Mark mark = source.mark();
+        Row row = new Row();
+        Row found = new Row();
+        long[] hashes = new long[Prefetch.ROWS];
+        List<Probe> probes = new ArrayList<>();
+        for (int from = 0; from < mark.keys() && (fromFlush || hasRoom()); from += Prefetch.ROWS) {
+            int count = Math.min(Prefetch.ROWS, mark.keys() - from);
+            probes.clear();
+            for (int i = 0; i < count; i++) {
+                source.entries.point(row, mark.firstVersions()[from + i]);
+                probes.add(new Probe(row.copyKey()));
+                hashes[i] = probes.get(i).hash;
+            }
+            rows.prefetch(hashes, count, Long.MIN_VALUE);
+            for (int i = 0; i < count; i++) {
+                source.point(row, mark.firstVersions()[from + i], mark.end());
+                if (!fromFlush && (row.deleted() || rows.find(probes.get(i), Memtable.LATEST, found))) continue;
+                rows.put(probes.get(i).key, row.deleted() ? Bytes.NONE : row.copyValue(), row.valueLength);
+            }
+        }
+    }
+
+    private boolean hasRoom() {
+        return rows.bytes() < maxBytes && !rows.crowded();
+    }
+}
