@@ -20,3 +20,11 @@ fast machine, so no one size is right.
 Only the last was built. It needs no setting, and bounds the wait of what it lets in, whatever the machine and the mix. A
 refusal comes before the body is parsed. One hot shard does not slow a loop enough to trip it, so a shard also refuses new
 keys when its own backlog lasts, and serves second steps first, since their claims have been paid for.
+
+## What it still misses
+
+On a quiet machine at nearly three times capacity, useful throughput held and no election was triggered, but refusals were
+not quick and recovery took 3 s. The node answers each 429 in under a millisecond. HTTP/1.1 answers in order, though, so on a
+pipelined connection a refusal waits behind admitted work, and without pipelining the excess waits at the client, where the
+node never sees it. A shorter window would cut that wait, but sinks to its floor whenever the base latency exceeds it; it has
+not been tried.
