@@ -27,15 +27,7 @@ executing shard writes the result and the entries together, and that alone makes
 starts `{account}` takes that account's slot, so callers can buy the one-round path. [Performance](../docs/performance.md)
 has both rows.
 
-Planted in the simulation, each rule's absence fails this many of 3,000 seeds:
-
-| rule removed | seeds |
-|---|---|
-| Compare the body's fingerprint | 1,877 |
-| Record refusals | 466 |
-| Step 2 goes to the claimed shard, not the payer's present home | 274 |
-| First execution only within the window | 12 |
-| A step 2 older than its result's lifetime answers "retry" | 0; a scripted race catches it |
+The [simulation](simulation.md#can-it-fail) shows what goes wrong without each rule.
 
 ## What changed on the way
 
