@@ -9,6 +9,11 @@
   <artifactId>payledger-consensus</artifactId>
   <description>A shard's replicated log.</description>
 
+  <properties>
+    <!-- Full speed, for the benchmark. -->
+    <test.jit>-XX:TieredStopAtLevel=4</test.jit>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.payledger</groupId>

@@ -9,6 +9,11 @@
   <artifactId>payledger-ledger</artifactId>
   <description>The ledger's rules and cross-shard protocol: deterministic, with no network, disk or clock.</description>
 
+  <properties>
+    <!-- Full speed, for the simulation. -->
+    <test.jit>-XX:TieredStopAtLevel=4</test.jit>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>net.jqwik</groupId>

@@ -9,6 +9,11 @@
   <artifactId>payledger-storage</artifactId>
   <description>A shard's tables and journal on disk.</description>
 
+  <properties>
+    <!-- Full speed, for the trials. -->
+    <test.jit>-XX:TieredStopAtLevel=4</test.jit>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.payledger</groupId>
