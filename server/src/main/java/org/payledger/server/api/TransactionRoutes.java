@@ -7,9 +7,11 @@ import static org.payledger.ledger.model.Refusal.Reason.TRANSACTION_NOT_FOUND;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Page;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Tracked;
@@ -93,8 +95,18 @@ final class TransactionRoutes {
         return request.gateway()
                 .payments(account, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(),
                         paging.limit())
-                .thenApply(found -> Paging.response(found.orElseThrow(() -> Refusals.noAccount(account)),
+                .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(account)))
+                .thenApply(page -> inRole(page, account, merchant != null))
+                .thenApply(page -> Paging.response(page,
                         (json, payment) -> Documents.payment(json, ids, payment.recorded(), payment.facts())));
+    }
+
+    /** An account has one role in all its payments. Those by a customer must not pass for payments to it. */
+    private static Page<Tracked> inRole(Page<Tracked> page, String account, boolean merchant) {
+        if (page.data().isEmpty()) return page;
+        PaymentTerms terms = PaymentTerms.of(page.data().getFirst().recorded());
+        if (account.equals(merchant ? terms.merchant() : terms.customer())) return page;
+        throw Refusals.problem(new Refusal(Refusal.Reason.WRONG_ACCOUNT_KIND, account));
     }
 
     private static CompletableFuture<Response> byKey(Request request, String key) {

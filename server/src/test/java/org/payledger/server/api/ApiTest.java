@@ -218,6 +218,7 @@ class ApiTest {
         assertThat(node.get("/v1/accounts/c/entries?from=" + asOf).body())
                 .contains(json("'opening_balance':850"), json("'closing_balance':750"));
         assertThat(allPages("/v1/payments?merchant=m&limit=2&to=" + asOf, "/id")).isEqualTo(payments);
+        assertThat(node.get("/v1/payments?customer=m").status()).isEqualTo(422);
         assertThat(node.get("/v1/accounts/m/sub_accounts").json().required("data").valueStream()
                 .mapToLong(part -> part.required("balance").asLong()).sum()).isEqualTo(225);
 
