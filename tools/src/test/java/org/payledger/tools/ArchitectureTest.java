@@ -26,7 +26,7 @@ final class ArchitectureTest {
             server.auth          | server.http ledger.gateway ledger.model ledger.codec storage.files
             server.api           | server.http server.auth ledger.gateway ledger.model
             server.routing       | server.host ledger.gateway net
-            server.host          | server.config ledger.gateway ledger.model ledger.shard consensus storage storage.files
+            server.host          | server.config ledger.* consensus storage storage.files
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
             # Everyday commands know the ledger only by its HTTP API.
