@@ -40,9 +40,15 @@ those windows. Up to 512 combinations are matched exactly; beyond that, the read
 | Statements, payment lists, the feed | Paged through faults and through any node, then compared with the final feed |
 | Recovery | No process exits; every node is healthy within 90 s of each fault; `verify` and the audit find nothing |
 
-Two checks were made once, with throwaway scripts. 1,267 probes took the HTTP contract line by line, with totals beyond 64
-bits and mangled cursors. And all clocks of a real cluster were moved forward in 13 steps to 400 days, with two restarts:
-keys replayed up to day 30 and were new after day 32, while old payment ids and snapshots kept working.
+Some checks were made with throwaway scripts, and are not in the repository:
+
+- 1,267 probes took the HTTP contract line by line, with totals beyond 64 bits and mangled cursors.
+- All clocks of a real cluster were moved forward in 13 steps to 400 days, with two restarts. Keys replayed up to day 30
+  and were new after day 32, while old payment ids and snapshots kept working.
+- A cluster of five replicas had two nodes killed, paused or emptied at a time, under `chaos --against`. A backup taken
+  under that load restored to the same balances.
+- The relay grid and the sweeps start at 40 nodes and 48 shards, which no run here reaches. A copy with those thresholds
+  at 4 and 2 passed 15 faults on five nodes.
 
 ## Planted bugs
 
@@ -64,8 +70,8 @@ their first run. The numbers count failed checks.
 | A new shard has one member at first, so "the median clock" was that node's own. A year's error there could have expired every key in the ledger | Reading the code. `add-shards-clock-ahead` was written for it, but never hit the short window in four runs | 62b44ff |
 | After three incoherent reads, a split account's `balance` came from one instant and its `held` and `owed` from another | Reading the code | 5706936 |
 | Slot moves were sized by their total time, so on a slow machine they shrank to one slot each. Adding shards for 10,000 accounts took from 5 s to over 2 minutes | `add-shard` | 62b44ff |
-| After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | Checkpoints also follow 3 s of applying |
-| The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | Both fixed |
+| After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | 013a52c |
+| The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | b4f434e |
 | Under overload, refusals reach clients late | `chaos overload` | Open; see [testing](../docs/testing.md) |
 
 ## What the check missed, and wrong guesses
@@ -80,4 +86,4 @@ their first run. The numbers count failed checks.
 - A 23 s wait after `kill-all` was reported as slow recovery. The timeline showed a second fault on top of the first.
 - Expected: wrong answers in the first runs. There were none. The faults found lay in timing, and in code that runs rarely.
 
-It does not cover five replicas, two faults on different nodes' disks at once, backups, or the Stripe endpoint.
+`chaos` does not cover healing, the Stripe endpoint, API keys or `force-quorum`.
