@@ -51,3 +51,6 @@ and strikes off one transaction, and what is left over was paid without a key.
   and a pass over 3.5 million records went from 2.5 s to 26 s. Sampling brought it to 4.1 s.
 - Comparing seals was meant to find an altered record. One that is altered without its chain leaves every seal equal on
   all replicas. So a broken stretch of the chain is also compared with a peer, record by record.
+- Half of the cores seemed a fair limit for `verify`. On a machine with four times as much work as cores, it tipped a
+  cluster of 30 million accounts into overload twice, with waits of 30-60 s. Now it rests when it has had to wait. On
+  that machine it takes twice as long (32 s against 17 s at 3 million accounts); the gain to payments is not yet measured.

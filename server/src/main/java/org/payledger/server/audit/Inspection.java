@@ -16,7 +16,7 @@ import org.payledger.storage.StoreView;
 
 /** One replica's part in a verification. Its steps run one after another, each started by a question. */
 final class Inspection {
-    private static final Duration VIEW_LIFE = Duration.ofSeconds(1);
+    private static final Duration VIEW_LIFE = Duration.ofMillis(500);
     private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     /** Work stops when nobody has asked after it for this long. */
@@ -71,11 +71,13 @@ final class Inspection {
             Rights rights = new Rights(site, findings, true);
             Pass pass = new Pass(findings, rights, keys::observe);
             for (boolean complete = false; !complete;) {
+                Courtesy step = new Courtesy();
                 try (StoreView view = view()) {
                     complete = pass.advance(view, System.nanoTime() + VIEW_LIFE.toNanos());
                 }
                 records = pass.records();
                 accounts = pass.accounts();
+                if (!complete) step.rest(step.contention());
             }
             try (StoreView view = view()) {
                 compareWithPeers(view, pass.broken());
@@ -88,6 +90,7 @@ final class Inspection {
         start(workers, () -> {
             catchUp();
             for (byte[] cursor = {}; cursor != null;) {
+                Courtesy step = new Courtesy();
                 List<CompletableFuture<Progress>> deliveries = new ArrayList<>();
                 try (StoreView view = view()) {
                     cursor = KeyCheck.readClaims(view, shard, order.slots(), cursor, (executor, claims) -> {
@@ -96,7 +99,9 @@ final class Inspection {
                                 new Question.Claims(job, executor, claims), Progress.class));
                     });
                 }
+                double contention = step.contention();
                 deliveries.forEach(CompletableFuture::join);
+                if (cursor != null) step.rest(contention);
             }
         });
     }
