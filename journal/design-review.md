@@ -1,0 +1,73 @@
+# Design review
+
+## Problem
+
+The ledger's protocol had one author, and its only check was that author's simulation. A model that had written
+none of the code followed a payment from socket to disk and tried to break each line of `docs/promises.md`. Then it read
+routing, the cluster map, backup, consensus, the log and most of the store. How JRaft 1.4.1 stores votes was checked in its
+source; the rest of JRaft, Standard Webhooks, Stripe and Netty were compared from memory of their documentation only. The
+audit and the load tools were not reviewed.
+
+## Findings
+
+Each was found by reading. The first nine were then shown by a test that failed before the fix. The last three have a
+test that came with the fix.
+
+| Finding | Why the simulation missed it | Fix |
+|---|---|---|
+| Creating an account follows its slot with the aids that it has. The new owner took an opening of `funding:` meant for the old one, and posted without being in the span. That balance, and every listing of balances, then lacked those entries for good | It created every account before its first fault | An opening names its shard (`RacesTest`, `NewAccountsTest`) |
+| No reply had a bound on its size. A page of 1,000 payments with the largest metadata is 45 MB, the network takes 32, and so the request was 503 for ever. So was a batch of 1,000 voids | Its network had no limit | Pages end at 512 KB, and a frame of replies at 16 MB; the calls left out are retryable (`SizesTest`) |
+| After a forced quorum, another shard could ask a home about an account that it had lost. The throw was in the log, so every replica would replay it for ever | It never loses a committed write | Five commands now answer (`LostWritesTest`) |
+| A merchant's payments left out those whose fee was the whole amount | The independent check had been written to allow it | That zero entry joins the merchant's history, and statements pass over it (`ListingsTest`) |
+| A feed cursor from after a backup silently skipped transactions of the restored ledger. The docs warned of it | It never restores | The cursor holds its record's time, and gets 400 (`ListingsTest`) |
+| Two keys with one refund id and amount both got 201 and a row in the feed, though money moved once | Nothing said which was right | The second is `refund_exists` (`OrdersTest`) |
+| Each refund rewrites its payment's row, so refunds of one cent cost a shard their square | It has few refunds | At most 1,000 may be requested (`SizesTest`) |
+| A key's early facts all expired a day after the first, so a later one could be dropped minutes after its 202 | | They wait from the latest (`AnomaliesTest`) |
+| Exceptions came in hash order | | Each shard lists them by time, and the merge that made statements serves both (`AnomaliesTest`) |
+| A shard whose clock was behind took a cause's time exactly. A statement breaks ties by shard, so it could show a payout before the credit that paid for it | It checks balances as of each time, where both count | An effect is a microsecond later (`ClockTest`) |
+| `balances?partition=` divided by the number of shards at that moment, so an export during growth left accounts out | It is above the gateway | The caller gives `partitions` |
+| `payments?merchant=` with a customer's id listed that customer's payments | It is above the gateway | 422 |
+
+For the size of replies there were two other options. Raising the network's limit only moves the failure. Having the
+gateway resend what a full frame left out would hide it from callers, but means keeping every call until its reply, on the
+main job's path, for a case that a caller's ordinary retry already covers.
+
+Nothing wrong was found in consensus, the log, the store, the cluster map or backup. Wrong guesses, each dropped after
+reading on: that JRaft grants a vote that it failed to write (1.4.1 does not); that reads riding on a log entry could be
+stale (they board before it is proposed); that a huge row could overflow a memtable's addresses (it is frozen first);
+that a stale opening could reopen a former home (eras prevent it).
+
+## Structure
+
+`duplicates` found constructors and option blocks of the same shape, and no rule written twice. The twins were ones that
+it cannot see: three tables of currency decimals (two lacked UYW) and three builders of an HTTP client. Each is now one.
+`ArchitectureTest` in `tools` holds the layers of the server and the tools. Two cycles among the tools had to go first.
+
+The webhook signer still exists twice, in the client and in the server. Sharing it would make the server depend on its own
+client, and would let one mistake pass on both sides.
+
+## Test time
+
+`./mvnw verify` was held to two cores of a machine that was busy with other work (load 55 to 130 on 32 cores), once each,
+so wall times are high and noisy. The second run had a raised priority, so compare the CPU times.
+
+| | wall | CPU |
+|---|---|---|
+| Before | 15 min 25 s | 21.1 min |
+| The compiler, Maven, and the server's, client's and tools' tests and nodes without the optimising JIT | 11 min 7 s | 14.4 min |
+
+No test changed. The tools' tests, which start real clusters, took 7 of the 11 minutes. Running them side by side would
+fill their waits, but was not tried: they would then starve each other's elections on two cores.
+
+## Left, and why
+
+| What | Why it stays |
+|---|---|
+| A forced quorum that loses a shard's joining of a span leaves that part out of the account's balance, later payments included. Nothing repairs it | It needs an operator's order and a write in the lost tail. A repair must also rebuild the counters of rights |
+| If the clocks of a majority jump ahead by more than the retention, keys expire and a retry pays again. One bad time server can do that | Ignoring jumps by the monotonic clock fails after a suspend, and knows nothing after a restart. Limiting how fast keys expire for each tick would work, but changes what retention means, and there was no time to check it under faults |
+| A requested refund without the processor's id is counted again when its notice comes | Nothing tells the two apart. The docs say to pass either id |
+| A Stripe refund in another currency moves its number of units, and is then listed as a contradiction | Comparing first costs a read for each event, and cannot be done for a parked one |
+| A body is read before its API key is checked, so a few slow uploads can fill an event loop's budget for 30 s | Signed notifications have the same exposure. It needs a budget for each peer |
+| The janitor joins any move that lasts over a second, which doubles its copying; and it walks retired parts at 1,000 a second, so after growth an idle part may retire hours late | Both cost time only |
+| A page of balances carries each account's whole span, which could pass the network's limit with 1,000 merchants on some 700 shards | A smaller `limit` works, and no test here reaches that size |
+| A leader answers a frame before the entry's last check for overdrafts | That check fails only on a bug, and waiting for it would delay every frame of an entry |
