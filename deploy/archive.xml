@@ -21,6 +21,9 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The README and the docs link to these. -->
+        <include>journal/**</include>
+        <include>server/src/main/resources/openapi.yaml</include>
       </includes>
       <excludes><exclude>deploy/archive.xml</exclude></excludes>
     </fileSet>
