@@ -37,7 +37,12 @@ final class Desk implements AutoCloseable {
         this.replicaFindings = replicaFindings;
         peers.network().serve(Service.AUDIT, (_, request, responder) -> {
             Question question = Peers.QUESTIONS.decode(request);
-            (question instanceof Question.Claims ? matches : answers).execute(() -> {
+            ExecutorService threads = question instanceof Question.Claims ? matches : answers;
+            if (threads.isShutdown()) {
+                responder.refuse("the node is stopping");
+                return;
+            }
+            threads.execute(() -> {
                 try {
                     responder.reply(answer(question));
                 } catch (RuntimeException e) {

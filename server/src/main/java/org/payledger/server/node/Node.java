@@ -176,7 +176,9 @@ public final class Node implements AutoCloseable {
     }
 
     private boolean isReady() {
-        return !stopping && gossip.isInTouch() && caretaker.isCaughtUp()
+        // A leader has a majority, even if a forced quorum has left it no other node to hear from.
+        boolean inTouch = gossip.isInTouch() || hosts.all().stream().anyMatch(ShardHost::leads);
+        return !stopping && inTouch && caretaker.isCaughtUp()
                 && maps.current().member(config.node()).state() != Member.State.REMOVED;
     }
 

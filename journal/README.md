@@ -1,0 +1,29 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what we got wrong. The
+[docs](../README.md#documentation) describe the product as it is; only these pages have its history.
+
+| Decision | Outcome |
+|---|---|
+| [The existing project](existing-project.md) | Its limit is a hot row's lock, held through the commit |
+| [Key placement](key-placement.md) | A claim on the key's shard, then one commit on the payer's |
+| [Sub-accounts](sub-accounts.md) | Entries never cross shards; spending rights do |
+| [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
+| [Consensus library](consensus-library.md) | SOFAJRaft, with our own log and transport |
+| [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |
+| [Coming back](coming-back.md) | A disk that has forgotten rejoins as a new member |
+| [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
+| [Placement](placement.md) | Small fixed cells across zones |
+| [Storage engine](storage-engine.md) | Purpose-built, in place of RocksDB |
+| [Garbage collector](collector.md) | The parallel collector |
+| [HTTP](http.md) | Netty and streaming JSON |
+| [Overload](overload.md) | Admit what was finished in the last half second |
+| [Large clusters](large-clusters.md) | A grid of relays, and shared sweeps |
+| [Healing](healing.md) | Overlapping windows of the processor's event list |
+| [Settlement](settlement.md) | Matching reports in bounded memory |
+| [Audit](audit.md) | Checking at the cost of new entries |
+| [Backups](backup.md) | Every shard cut at one ledger time |
+| [Java client](client.md) | Batching, retries and failover |
+| [Simulation](simulation.md) | Real ledger code over a modelled world, and what it missed |
+| [Independent check](independent-check.md) | The promises, checked from outside under faults |
+| [Design review](design-review.md) | What a reader found that the tests had not |
