@@ -48,15 +48,16 @@ client, and would let one mistake pass on both sides.
 
 ## Test time
 
-`./mvnw verify` was held to two cores of a machine that was busy with other work (load 55 to 130 on 32 cores), once each,
-so wall times are high and noisy. The second run had a raised priority, so compare the CPU times.
+`./mvnw verify` was held to two cores of a machine that was busy with other work (32 cores), once each, so wall times are
+high and noisy, and even CPU times follow the load.
 
 | | wall | CPU |
 |---|---|---|
-| Before | 15 min 25 s | 21.1 min |
-| The compiler, Maven, and the server's, client's and tools' tests and nodes without the optimising JIT | 11 min 7 s | 14.4 min |
+| Before (load 55 to 130) | 15 min 25 s | 21.1 min |
+| The compiler, Maven, and the server's, client's and tools' tests and nodes without the optimising JIT (load 55 to 130, raised priority) | 11 min 7 s | 14.4 min |
+| The same at `10ee88c` (load 14 to 45) | 9 min 15 s | 12.5 min |
 
-No test changed. The tools' tests, which start real clusters, took 7 of the 11 minutes. Running them side by side would
+No test changed. The tools' tests, which start real clusters, took half of the last run, and the simulation 68 s. Running them side by side would
 fill their waits, but was not tried: they would then starve each other's elections on two cores.
 
 ## Left, and why
