@@ -81,7 +81,7 @@ record DataDirectory(Path path) {
     }
 
     /** Everything inside, each directory before its contents. */
-    private List<Path> contents() throws IOException {
+    List<Path> contents() throws IOException {
         try (Stream<Path> files = Files.walk(path)) {
             return files.skip(1).sorted().toList();
         }

@@ -6,6 +6,9 @@ import java.util.Locale;
 public enum Fault {
     KILL,
     KILL_ALL,
+    /** A kill that also drops the writes of the last seconds that were not synced. */
+    POWER_LOSS,
+    POWER_LOSS_ALL,
     /** SIGTERM, as in a rolling upgrade. */
     RESTART,
     PAUSE,
@@ -46,7 +49,7 @@ public enum Fault {
 
     boolean needsMachine() {
         return switch (this) {
-            case SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP, ADD_SHARDS_CLOCK_AHEAD -> true;
+            case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP, ADD_SHARDS_CLOCK_AHEAD -> true;
             default -> false;
         };
     }

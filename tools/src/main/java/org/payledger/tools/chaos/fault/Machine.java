@@ -16,7 +16,7 @@ import java.util.Map;
 record Machine(Path library, Path file) {
     /** In the order of the library's fields. Zero is healthy. */
     enum Setting {
-        CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, SYNC_FAILS, DISK_FULL
+        CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, SYNC_FAILS, DISK_FULL, NOTE_WRITES
     }
 
     static Path compileLibrary(Path directory) throws IOException, InterruptedException {
@@ -25,7 +25,7 @@ record Machine(Path library, Path file) {
         try (InputStream text = requireNonNull(Machine.class.getResourceAsStream("/chaos/machine.c"))) {
             Files.copy(text, source);
         }
-        String advice = "clock and slow, failing or full disk faults need Linux and a C compiler; choose others with --faults";
+        String advice = "power, clock and slow, failing or full disk faults need Linux and a C compiler; choose others with --faults";
         try {
             Process compiler = new ProcessBuilder("cc", "-O2", "-shared", "-fPIC", "-o", library.toString(),
                     source.toString(), "-ldl").inheritIO().start();
@@ -41,7 +41,13 @@ record Machine(Path library, Path file) {
     }
 
     Map<String, String> environment() {
-        return Map.of("LD_PRELOAD", library.toString(), "PAYLEDGER_CHAOS_MACHINE", file.toString());
+        return Map.of("LD_PRELOAD", library.toString(), "PAYLEDGER_CHAOS_MACHINE", file.toString(),
+                "PAYLEDGER_CHAOS_UNDO_LOG", undoLog().file().toString());
+    }
+
+    /** It starts empty with each process. */
+    UndoLog undoLog() {
+        return new UndoLog(Path.of(file + ".undo"));
     }
 
     void set(Setting setting, long value) throws IOException {

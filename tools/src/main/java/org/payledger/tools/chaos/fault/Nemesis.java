@@ -2,6 +2,7 @@ package org.payledger.tools.chaos.fault;
 
 import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECONDS;
 import static org.payledger.tools.chaos.fault.Machine.Setting.DISK_FULL;
+import static org.payledger.tools.chaos.fault.Machine.Setting.NOTE_WRITES;
 import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_DELAY_MILLIS;
 import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_FAILS;
 
@@ -35,6 +36,8 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         String detail = switch (fault) {
             case KILL -> restart(List.of(victim), () -> "");
             case KILL_ALL -> restart(bed.nodes(), () -> "");
+            case POWER_LOSS -> cutPower(List.of(victim));
+            case POWER_LOSS_ALL -> cutPower(bed.nodes());
             case RESTART -> {
                 bed.stop(victim);
                 bed.start(victim);
@@ -65,7 +68,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case ADD_NODE -> addAndDrain(victim);
             case RETRY_STORM -> storm();
         };
-        return new Done(List.of(Fault.KILL_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault) ? -1 : victim,
+        return new Done(List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault) ? -1 : victim,
                 detail.strip());
     }
 
@@ -123,6 +126,20 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             if (node != victim) bed.start(node);
         }
         return detail;
+    }
+
+    private String cutPower(List<Integer> nodes) throws IOException, InterruptedException {
+        for (int node : nodes) bed.machine(node).set(NOTE_WRITES, 1);
+        Thread.sleep(random.nextInt(3000, 5000));
+        bed.kill(nodes);
+        int lost = 0;
+        for (int node : nodes) {
+            bed.machine(node).set(NOTE_WRITES, 0);
+            lost += bed.machine(node).undoLog().losePower(bed.data(node).contents(), split());
+            bed.reboot(node);
+            bed.start(node);
+        }
+        return lost + " unsynced writes lost";
     }
 
     private String rot(int node) throws IOException, InterruptedException {
