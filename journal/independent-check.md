@@ -63,6 +63,9 @@ their first run. The numbers count failed checks.
 | Drop a refusal's record | One result per key (272) |
 | Vote from an empty disk | Never lost (2,046), one result per key (2,379), and nine more |
 
+A sixth, no fsync of the log, tested `power-loss-all`: every replica found its log damaged, and the cluster never
+recovered.
+
 ## Findings
 
 | Finding | Found by | Fix |

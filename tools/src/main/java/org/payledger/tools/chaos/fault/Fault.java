@@ -49,7 +49,9 @@ public enum Fault {
 
     boolean needsMachine() {
         return switch (this) {
-            case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP, ADD_SHARDS_CLOCK_AHEAD -> true;
+            case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP,
+                    ADD_SHARDS_CLOCK_AHEAD ->
+                true;
             default -> false;
         };
     }

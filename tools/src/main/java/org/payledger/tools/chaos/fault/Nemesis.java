@@ -68,7 +68,10 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case ADD_NODE -> addAndDrain(victim);
             case RETRY_STORM -> storm();
         };
-        return new Done(List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault) ? -1 : victim,
+        return new Done(
+                List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault)
+                        ? -1
+                        : victim,
                 detail.strip());
     }
 
@@ -129,7 +132,8 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
     }
 
     private String cutPower(List<Integer> nodes) throws IOException, InterruptedException {
-        for (int node : nodes) bed.machine(node).set(NOTE_WRITES, 1);
+        for (int node : nodes)
+            bed.machine(node).set(NOTE_WRITES, 1);
         Thread.sleep(random.nextInt(3000, 5000));
         bed.kill(nodes);
         int lost = 0;
