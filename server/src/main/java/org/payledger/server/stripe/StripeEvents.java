@@ -1,6 +1,5 @@
 package org.payledger.server.stripe;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
@@ -10,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
@@ -19,6 +17,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.healing.Remote;
@@ -112,19 +111,37 @@ final class StripeEvents {
                     .invalid("metadata." + (byKey ? KEY : PAYMENT) + " must be 1 to 255 printable ASCII characters");
         }
         Notification notification = new Notification(name, byKey, meaning.fact());
-        return notification.deliver(gateway).thenCompose(delivery -> delivery == Delivery.APPLIED
-                ? find(notification, gateway)
-                        .thenCompose(payment -> compare(meaning.money(), notification, payment, gateway))
-                : completedFuture(delivery == Delivery.PARKED ? Result.PARKED : Result.EXCEPTION));
+        StripeMoney money = meaning.money();
+        if (money == null || meaning.fact().type().isPayment()) return apply(money, notification, gateway);
+        // An amount in another currency must not move money, so this is compared first.
+        return find(notification, gateway).thenCompose(payment -> compare(money, notification, payment, gateway)
+                .thenCompose(result -> result == Result.EXCEPTION
+                        ? completedFuture(result)
+                        : apply(payment.isPresent() ? null : money, notification, gateway)));
     }
 
-    private static CompletableFuture<Optional<Recorded>> find(Notification applied, Gateway gateway) {
-        if (applied.byKey()) {
-            return gateway.findByKey(applied.payment()).thenApply(found -> found
+    /** Delivers a fact, and then compares any money that is given with its payment. */
+    private static CompletableFuture<Result> apply(@Nullable StripeMoney money, Notification notification,
+            Gateway gateway) {
+        return notification.deliver(gateway).thenCompose(delivery -> switch (delivery) {
+            case PARKED -> completedFuture(Result.PARKED);
+            case UNKNOWN_PAYMENT -> completedFuture(Result.EXCEPTION);
+            case APPLIED -> money == null
+                    ? completedFuture(Result.APPLIED)
+                    : find(notification, gateway)
+                            .thenCompose(payment -> compare(money, notification, payment, gateway));
+        });
+    }
+
+    private static CompletableFuture<Optional<Recorded>> find(Notification notification, Gateway gateway) {
+        if (notification.byKey()) {
+            return gateway.findByKey(notification.payment()).thenApply(found -> found
                     .map(outcome -> outcome instanceof Outcome.Applied<Tracked> made ? made.value().recorded() : null));
         }
-        return gateway.find(requireNonNull(gateway.ids().parse(Ids.PAYMENT, applied.payment())))
-                .thenApply(found -> found.map(Tracked::recorded));
+        TransactionId id = gateway.ids().parse(Ids.PAYMENT, notification.payment());
+        return id == null
+                ? completedFuture(Optional.empty())
+                : gateway.find(id).thenApply(found -> found.map(Tracked::recorded));
     }
 
     /** Facts carry no currency, and a success no amount, so a partial capture would otherwise pass unseen. */

@@ -15,6 +15,7 @@ import com.stripe.exception.StripeException;
 import com.stripe.model.Charge;
 import com.stripe.model.Event;
 import com.stripe.model.EventCollection;
+import com.stripe.model.Refund;
 import com.stripe.model.RefundCollection;
 import com.stripe.model.StripeObject;
 import com.stripe.net.Webhook;
@@ -192,6 +193,15 @@ class StripeTest {
         send("refund.created", refund("re_3", 50, "succeeded", Map.of("payledger_refund", "own")));
         assertThat(state()).isEqualTo("succeeded 150 0");
         assertThat(node.balance("c")).isEqualTo(650);
+    }
+
+    @Test
+    void aRefundInAnotherCurrencyIsListedAndMovesNothing() {
+        Refund yen = refund("re_yen", 300, "succeeded", OURS);
+        yen.setCurrency("jpy");
+        assertThat(send("refund.created", yen)).isEqualTo("200 exception");
+        assertThat(state()).isEqualTo("pending 0 0");
+        assertThat(exceptions()).contains("contradiction", "300 JPY");
     }
 
     @Test
