@@ -75,6 +75,7 @@ recovered.
 | Slot moves were sized by their total time, so on a slow machine they shrank to one slot each. Adding shards for 10,000 accounts took from 5 s to over 2 minutes | `add-shard` | 62b44ff |
 | After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | 013a52c |
 | The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | b4f434e |
+| Starved of CPU, a cluster took over 90 s to clear its backlog after the faults | The final check, below | Open |
 | Under overload, refusals reach clients late | `chaos overload` | Open; see [testing](../docs/testing.md) |
 
 ## What the check missed, and wrong guesses
@@ -90,3 +91,28 @@ recovered.
 - Expected: wrong answers in the first runs. There were none. The faults found lay in timing, and in code that runs rarely.
 
 `chaos` does not cover healing, the Stripe endpoint, API keys or `force-quorum`.
+
+## Results
+
+During development, two runs of every fault failed on the slot moves above, and nine later ones held, with no wrong answer in any.
+
+**Separate machines, at 76e2c7d.** Three 4-core nodes with TLS took 732,342 payments at 3,000/s through a power loss on one
+node, two on all, a full and a one-way partition, clocks set a year each way, and a machine destroyed and replaced. Every
+promise held. That commit stored its state in RocksDB. No machines could be had later, so the present storage engine has
+met only the one-machine `power-loss` faults.
+
+**The final check, at 78bcb93, on one machine.** Each `chaos` run had all 25 default faults.
+
+| Run | Result |
+|---|---|
+| Seed 1202442032, 300 payments and 300 races a second, at low priority with a load average up to 146 on 32 cores | **Failed to recover in time.** 1,716 requests had no answer 90 s after the last fault, so the feed was not read and only the keys were checked. No key had two results |
+| The same seed at normal priority, as the machine grew quieter | Held |
+| Seed 234572510, default load, at low priority beside the first | Held, but one payment waited 277 s |
+| Seed 1266811552, five nodes and seven shards | Held |
+| The contract probes, the 400 days, five replicas, and backup with restore | Held |
+
+The failure is not fully explained, and the second run does not cancel it. The starved cluster was still answering about
+1,000 requests a second from a long backlog, but in its last minute most attempts at keyed refunds timed out. The suspect
+is that debits which contend for one split account have no queue: each gathers rights for up to 30 rounds, and goes on
+after its caller has left. A burst of 1,000 refunds against a merchant with too little, tried to isolate that, was
+decided in 0.7 s, so contention alone does not reproduce it.
