@@ -42,3 +42,9 @@ Three things differ from the design that we started with:
 - **An incoherent read can fall back to a read as of one instant.** The past holds balances, but not holds or debt, so
   `available` mixed two instants. The independent check found this by reading the code. The gateway now reads again, and
   in the end answers "retry".
+- **A backlog of contended refunds needs a queue for each account.** One fault run on a starved machine ended with refunds
+  unanswered ([independent check](independent-check.md)), and rival gathers taking each other's rights were the suspect.
+  `ContentionTest` sends 1,500 refunds at one empty merchant on eight shards. It does not reproduce that: the backlog drained
+  2.4-2.7 s of simulated time after the last arrival. With a queue in each gateway, about 950 were still waiting after 20 s,
+  because debits no longer shared rounds. That version was never committed. The search did find that each borrowing and
+  repayment between a gather's two reads loosened its bound. Leaving them out gives 1.5-2.1 s. The failure's cause is open.

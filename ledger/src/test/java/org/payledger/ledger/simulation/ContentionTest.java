@@ -1,0 +1,58 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.TransactionId;
+
+/** A backlog of debits on one empty, split merchant, whose callers keep retrying, must drain. */
+final class ContentionTest {
+    private static final int PAYMENTS = 1500;
+
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void refundsThatEachNeedRightsFromTwoAccountsAllFinish(long seed) {
+        World world = new World(seed, LedgerRules.defaults(seed), 8, 0);
+        Gateway gateway = world.newGateway();
+        world.await(gateway.createAccount(new AccountDefinition("shop", AccountKind.MERCHANT, "USD", 0, 0)));
+        List<TransactionId> payments = new ArrayList<>();
+        for (int i = 0; i < PAYMENTS; i++) {
+            world.await(gateway.createAccount(new AccountDefinition("c" + i, AccountKind.CUSTOMER, "USD", 100, 0)));
+            Outcome<Recorded> paid = world
+                    .await(gateway.submit("pay" + i,
+                            new Order.Payment("c" + i, "shop", 100, 10, "USD", Metadata.NONE)));
+            payments.add(((Outcome.Applied<Recorded>) paid).value().id());
+        }
+        world.await(
+                gateway.submit("out", new Order.Transfer("shop", "funding:USD", 90L * PAYMENTS, "USD", Metadata.NONE)));
+        world.await(gateway.submit("fees",
+                new Order.Transfer("fees:USD", "funding:USD", 10L * PAYMENTS, "USD", Metadata.NONE)));
+
+        world.weather = new Weather(0, 0, 0, 20_000);
+        Clients clients = new Clients(world);
+        for (int i = 0; i < PAYMENTS; i++) {
+            TransactionId payment = payments.get(i);
+            String key = "refund" + i;
+            Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", world.random.nextLong(10, 101));
+            boolean keyed = i % 3 == 0;
+            world.scheduler.after(world.random.nextLong(1_000_000), () -> clients.call(any -> keyed
+                    ? any.submit(key, new Order.Refund(payment, "r", fact.amount(), Metadata.NONE)).thenApply(_ -> true)
+                    : any.notify(payment, fact).thenApply(_ -> true), _ -> {}));
+        }
+        world.pass(1_000_000);
+        world.scheduler.runUntil(() -> clients.outstanding == 0, 20_000_000);
+        assertThat(clients.outstanding).as("unanswered after 20 s").isZero();
+    }
+}
