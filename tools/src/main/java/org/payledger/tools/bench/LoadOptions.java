@@ -60,8 +60,8 @@ final class LoadOptions {
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for every three cores.")
     private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
 
-    @Option(names = "--connections", paramLabel = "N", description = "The most to each node. Default: 4096")
-    private int connections = 4096;
+    @Option(names = "--connections", paramLabel = "N", description = "The most in all, shared evenly by the nodes. Default: 12288")
+    private int connections = 12_288;
 
     @Option(names = "--pipeline", paramLabel = "N", description = "The most requests in flight on one connection. Default: 1")
     int pipeline = 1;
@@ -76,7 +76,7 @@ final class LoadOptions {
         within("--merchants", merchants, 1, MOST_ACCOUNTS / 50);
         within("--in-flight", inFlight(), 1, 10_000_000);
         within("--threads", threads, 1, 1024);
-        within("--connections", connections, 1, 60_000);
+        within("--connections", connections, 1, 1_000_000);
         within("--pipeline", pipeline, 1, 1024);
         require(currency.matches("[A-Z]{3}"), "--currency must be an ISO 4217 code, such as USD");
         require(p99Millis > 0, "--p99 must be above 0");
@@ -108,8 +108,8 @@ final class LoadOptions {
         return Math.min(threads, customers);
     }
 
-    int connectionsPerThread() {
-        return Math.ceilDiv(connections, threads());
+    int connectionsPerThread(int nodes) {
+        return Math.ceilDiv(connections, threads() * nodes);
     }
 
     private int inFlight() {

@@ -116,15 +116,16 @@ final class NodePool {
         for (int more = Math.min(wanted, settings.connections() - open.size()) - connecting; more > 0; more--) {
             connecting++;
             ChannelFuture connect = bootstrap.connect();
-            connect.addListener(_ -> connected(connect));
+            // When no socket can be made, as at the limit of open files, Netty calls back on another thread.
+            connect.addListener(_ -> loop.execute(() -> connected(connect)));
         }
     }
 
     private void connected(ChannelFuture connect) {
         connecting--;
         if (closed) {
-            connect.channel().close();
-        } else if (connect.isSuccess()) {
+            if (connect.isSuccess()) connect.channel().close();
+        } else if (connect.channel().isActive()) {
             Connection connection = new Connection(connect.channel(), this);
             connect.channel().pipeline().addLast(connection);
             open.add(connection);
@@ -132,7 +133,7 @@ final class NodePool {
             scheduleDrain();
         } else {
             avoid();
-            failWaiting(connect.cause().toString());
+            failWaiting(connect.isSuccess() ? "the connection closed" : connect.cause().toString());
         }
     }
 
