@@ -15,6 +15,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
 | [Placement](placement.md) | Small fixed cells across zones |
 | [Storage engine](storage-engine.md) | Purpose-built, in place of RocksDB |
+| [The baseline](baseline.md) | The first version's figures, which later ones are measured against |
+| [Batching](batching.md) | Busy loops poll at intervals, and a busy log rests between entries |
 | [Garbage collector](collector.md) | The parallel collector |
 | [HTTP](http.md) | Netty and streaming JSON |
 | [Overload](overload.md) | Admit what was finished in the last half second |

@@ -18,6 +18,16 @@ Commit ae04c08, whose store was still RocksDB, on a quiet 32-core machine: three
 
 G1 and ZGC each fell behind in their first run at 50,000/s.
 
+On the purpose-built store, with 11 cores a node and batched payments flat out, one run of each gave:
+
+| collector | payments/s | server CPU a payment |
+|---|---|---|
+| G1 | 418,000 | 47 µs |
+| ZGC | 351,000 | 64 µs |
+| Parallel, with a 1 GB young generation | 504,000 | 42 µs |
+
+ZGC had the best tail on the standard mix at 25,000/s (p99 18 ms against G1's 62, one run each, on a noisy host).
+
 ## Choice
 
 Parallel. Nearly everything dies within a request, so its pauses are short (a median of 4 ms on 8 cores, 9-15 ms on one),

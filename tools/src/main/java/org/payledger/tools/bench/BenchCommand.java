@@ -54,7 +54,8 @@ public final class BenchCommand implements Callable<Integer> {
                 "--kill-node needs a run of one step");
         try (Target target = targetOptions.open();
                 Bench bench = new Bench(load.workload(),
-                        target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()), load.pipeline),
+                        target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
+                                load.pipeline),
                         new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared,
                         output.err())) {
             bench.openAccounts();
