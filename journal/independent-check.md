@@ -76,6 +76,7 @@ recovered.
 | After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | 013a52c |
 | The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | b4f434e |
 | Starved of CPU, a cluster took over 90 s to clear its backlog after the faults | The final check, below | Open |
+| A new shard stays without a leader if its second member reboots while it is added | The final check, below | Open |
 | Under overload, refusals reach clients late | `chaos overload` | Open; see [testing](../docs/testing.md) |
 
 ## What the check missed, and wrong guesses
@@ -116,3 +117,8 @@ The failure is not fully explained, and the second run does not cancel it. The s
 is that debits which contend for one split account have no queue: each gathers rights for up to 30 rounds, and goes on
 after its caller has left. A burst of 1,000 refunds against a merchant with too little, tried to isolate that, was
 decided in 0.7 s, so contention alone does not reproduce it.
+
+**The failed seed again, at e16adc3, beside a full build.** It stalled in `add-shard`, for another reason. The new shard had
+its founder and was adding a second member when that node was killed. It came back behind its peer, so it would not vote,
+and one of two is no majority. The other seven shards kept serving. This is open. A cure would let such a replica vote for a
+candidate that has everything its peers report, or found a shard on all of its nodes at once.
