@@ -47,4 +47,7 @@ Three things differ from the design that we started with:
   `ContentionTest` sends 1,500 refunds at one empty merchant on eight shards. It does not reproduce that: the backlog drained
   2.4-2.7 s of simulated time after the last arrival. With a queue in each gateway, about 950 were still waiting after 20 s,
   because debits no longer shared rounds. That version was never committed. The search did find that each borrowing and
-  repayment between a gather's two reads loosened its bound. Leaving them out gives 1.5-2.1 s. The failure's cause is open.
+  repayment between a gather's two reads loosened its bound. Leaving them out gave 1.5-2.1 s (e16adc3), passed 40,000 seeds and a
+  fault run, and was wrong: if the home moves during a gather, the new home's repayment is in the debits while the old home's
+  count of repayments is stale, so the bound is too low and a refusal false. A review showed that with a scripted race, and the
+  change was reverted. The failure's cause is open.

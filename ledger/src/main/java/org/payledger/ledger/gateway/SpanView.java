@@ -38,20 +38,17 @@ record SpanView(HomeView home, List<Visited> parts) {
         return sums;
     }
 
-    /**
-     * All that has ever added to what the account can spend. It only grows. Borrowing and repaying change nothing there,
-     * and are left out of both flows: rival debits cause many, and each would loosen the bound that a refusal needs.
-     */
+    /** All that has ever added to what the account can spend. It only grows. */
     BigInteger inflow() {
         Sums sums = sums();
-        return sums.credits().add(sums.released()).subtract(home.home().borrowed())
+        return sums.credits().add(sums.released()).add(home.home().repaid())
                 .add(BigInteger.valueOf(home.home().creditLimit()));
     }
 
     /** All that has ever taken from what the account can spend. It only grows. */
     BigInteger outflow() {
         Sums sums = sums();
-        return sums.debits().add(sums.reserved()).subtract(home.home().repaid());
+        return sums.debits().add(sums.reserved()).add(home.home().borrowed());
     }
 
     /** Whether no part may have spent rights that the home gave only after it was read. */
