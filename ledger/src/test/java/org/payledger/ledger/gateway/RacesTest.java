@@ -133,6 +133,26 @@ final class RacesTest extends LedgerScript {
         assertThat(List.of(balance(shop), balance("owed:" + shop))).containsExactly(0L, 0L);
     }
 
+    @Test
+    void aRepaymentByANewHomeDuringAGatherDoesNotCauseARefusal() {
+        Recorded first = applied(payment(two, shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 100));
+        notify(first, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        applied(payment(three, shop, 150, 0));
+        CompletableFuture<Runnable> gather = port.hold(3, Command.Gather.class::isInstance);
+        CompletableFuture<Outcome<Recorded>> late = slow.submit("late", transfer(shop, "funding:USD", 30));
+        Runnable release = world.await(gather);
+
+        int slot = SlotMap.slotOf(shop);
+        world.await(gateway.moveSlots(slot, slot + 1, 3));
+        Gateway informed = new Gateway(world.newPort(), LedgerRules.defaults(1),
+                () -> SlotMap.even(4).assign(slot, slot + 1, 3));
+        value(world.await(informed.submit("other", transfer(shop, "funding:USD", 1))));
+        release.run();
+
+        assertThat(world.await(late)).isInstanceOf(Outcome.Applied.class);
+    }
+
     /** Moves the shop's 100 to another customer's shard, without its balance ever falling below that. */
     private Recorded replace(Recorded payment, String customer) {
         Recorded next = applied(payment(customer, shop, 100, 0));

@@ -20,16 +20,14 @@ import org.payledger.server.routing.BackgroundGateway;
 
 /** The endpoints that show and change the cluster. Each change may be sent again, and answers with the new map. */
 public final class ClusterApi {
-    /** Callers within this time share one survey. */
-    private static final long SHARED_NANOS = MILLISECONDS.toNanos(250);
     private static final long EXCEPTIONS_WAIT_MILLIS = 1_000;
     private static final int MAX_ZONE_LENGTH = 64;
 
     private final Steward.Context node;
     private final Census census;
     private final BackgroundGateway gateway;
-    private @Nullable CompletableFuture<ClusterStatus> survey;
-    private long surveyNanos;
+    private @Nullable CompletableFuture<ClusterStatus> nextSurvey;
+    private CompletableFuture<?> lastSurvey = CompletableFuture.completedFuture(true);
 
     public ClusterApi(Steward.Context node, Census census, BackgroundGateway gateway) {
         this.node = node;
@@ -48,18 +46,26 @@ public final class ClusterApi {
         });
     }
 
+    /** Requests share a survey, but only one that begins after they arrived, so that none is told of an earlier state. */
     private synchronized CompletableFuture<ClusterStatus> status() {
-        if (survey == null || (survey.isDone() && System.nanoTime() - surveyNanos > SHARED_NANOS)) {
-            surveyNanos = System.nanoTime();
-            ClusterMap map = node.maps().current();
-            long clockMicros = node.gossip().clockMicros();
-            var exceptions = openExceptions(map);
-            survey = census.survey(map.present().stream().map(Member::id).toList())
-                    .thenCompose(reports -> exceptions.handleAsync(
-                            (open, _) -> ClusterStatus.of(map, census.own(), clockMicros, reports, open),
-                            Thread::startVirtualThread));
+        if (nextSurvey == null) {
+            nextSurvey = lastSurvey.handle((_, _) -> true).thenComposeAsync(_ -> survey(), Thread::startVirtualThread);
+            lastSurvey = nextSurvey;
         }
-        return survey;
+        return nextSurvey;
+    }
+
+    private CompletableFuture<ClusterStatus> survey() {
+        synchronized (this) {
+            nextSurvey = null;
+        }
+        ClusterMap map = node.maps().current();
+        long clockMicros = node.gossip().clockMicros();
+        var exceptions = openExceptions(map);
+        return census.survey(map.present().stream().map(Member::id).toList())
+                .thenCompose(reports -> exceptions.handleAsync(
+                        (open, _) -> ClusterStatus.of(map, census.own(), clockMicros, reports, open),
+                        Thread::startVirtualThread));
     }
 
     private CompletableFuture<Long> openExceptions(ClusterMap map) {
