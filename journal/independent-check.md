@@ -122,3 +122,6 @@ decided in 0.7 s, so contention alone does not reproduce it.
 its founder and was adding a second member when that node was killed. It came back behind its peer, so it would not vote,
 and one of two is no majority. The other seven shards kept serving. This is open. A cure would let such a replica vote for a
 candidate that has everything its peers report, or found a shard on all of its nodes at once.
+
+A run with a new seed (749629684) at the same commit held all 15 checks over 1.7 million requests. Only reading that commit
+found its [false refusal](sub-accounts.md#wrong-guesses).
