@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,7 +105,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             exchange.endpoint = match.endpoint();
             exchange.parameter = match.parameter();
             checkLength(exchange, HttpUtil.getContentLength(head, 0L));
+            exchange.trusted = guard.check(exchange);
             reserve(exchange, Limits.REQUEST_OVERHEAD_BYTES);
+            if (!exchange.trusted) receiveFromStranger(exchange);
             if (expectsContinue) {
                 exchange.awaitsContinue = true;
                 sendSoon();
@@ -120,6 +123,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (unanswered.size() >= limits.pipelineDepth()) throttle();
     }
 
+    private void receiveFromStranger(Exchange exchange) {
+        loop.addStranger(this);
+        if (exchange.endpoint.route().permission() == Permission.PUBLIC) return;
+        exchange.keySearch = guard.lookFor(exchange, channel.eventLoop()).whenComplete((_, failure) -> {
+            if (!exchange.equals(receiving)) return;
+            loop.removeStranger(this);
+            if (failure != null) refuseUpload(Problem.of(failure).response());
+        });
+    }
+
+    /** Answers the request whose body is arriving, and throws the body away. */
+    void refuseUpload(Response refusal) {
+        if (receiving != null && receiving.response == null) answer(receiving, refusal);
+    }
+
     private void receive(Exchange exchange, HttpContent content) {
         boolean last = content instanceof LastHttpContent;
         if (last) receiving = null;
@@ -132,6 +150,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (last) dispatch(exchange);
         } catch (RuntimeException failure) {
             if (exchange.response == null) answer(exchange, Problem.of(failure).response());
+        } finally {
+            if (last && !exchange.trusted) loop.removeStranger(this);
         }
     }
 
@@ -150,22 +170,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void reserve(Exchange exchange, int bytes) {
-        if (!loop.reserve(bytes)) throw Problem.overloaded("this node has too many requests in flight");
+        if (!loop.reserve(bytes, this)) throw Problem.overloaded("this node has too many requests in flight");
         exchange.reservedBytes += bytes;
     }
 
     private void dispatch(Exchange exchange) {
-        Route route = exchange.endpoint.route();
-        // Operators and their probes must get through to a node that is overloaded.
-        if (route.permission() == Permission.ADMIN
-                || (route.permission() == Permission.PUBLIC && exchange.bodyLength() == 0)) {
-            loop.admission().force(exchange.reservedBytes);
-        } else if (!loop.admission().admit(exchange.reservedBytes, System.nanoTime())) {
-            throw Problem.overloaded("this node is taking requests faster than it can answer them");
+        if (!loop.admit(exchange, System.nanoTime())) {
+            answer(exchange, Loop.BUSY);
+            return;
         }
-        exchange.admittedBytes = exchange.reservedBytes;
+        Handler handler = exchange.endpoint.route().handler();
         Request request = new Request(exchange, exchange.takeBody(), loop);
-        guard.admit(route, request).whenComplete((response, failure) -> {
+        CompletableFuture<Response> handled = exchange.keySearch == null
+                ? handler.handle(request)
+                : exchange.keySearch.thenCompose(_ -> handler.handle(request));
+        handled.whenComplete((response, failure) -> {
             Response answer = failure == null ? response : Problem.of(failure).response();
             if (channel.eventLoop().inEventLoop()) {
                 answer(exchange, answer);
@@ -179,7 +198,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         exchange.response = response;
         release(exchange);
         long now = System.nanoTime();
-        if (exchange.admittedBytes > 0) loop.admission().finished(exchange.admittedBytes, now);
+        loop.finished(exchange, now);
         exchange.endpoint.record(response.status(), now - exchange.startNanos);
         if (!channel.isActive()) return;
         if (addUnread(exchange.responseBytes()) && unreadBytes > WRITE_BYTES && !channel.isWritable()) channel.close();
@@ -194,6 +213,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void release(Exchange exchange) {
         loop.release(exchange.reservedBytes);
         exchange.reservedBytes = 0;
+        exchange.dropBody();
     }
 
     private void sendSoon() {
@@ -265,6 +285,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         if (receiving != null) release(receiving);
         receiving = null;
+        loop.removeStranger(this);
+        unanswered.forEach(exchange -> exchange.abandoned = true);
         unanswered.clear();
         addUnread(-unreadBytes);
     }

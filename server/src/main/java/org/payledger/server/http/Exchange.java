@@ -9,7 +9,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,13 @@ final class Exchange {
     int reservedBytes;
     /** What {@link Admission} let in, which stays under way even if the caller goes. */
     int admittedBytes;
+    /** The search for an API key that this node did not know when the head arrived. */
+    @Nullable
+    CompletableFuture<?> keySearch;
+    /** Whether its API key was found good when the head arrived. */
+    boolean trusted;
+    /** Whether its connection has closed. */
+    boolean abandoned;
     boolean keepAlive;
     boolean awaitsContinue;
     @Nullable
@@ -45,6 +54,16 @@ final class Exchange {
         this.keepAlive = HttpUtil.isKeepAlive(head);
     }
 
+    /** A header that may be sent at most once. */
+    @Nullable
+    String header(CharSequence name) {
+        Iterator<? extends CharSequence> values = head.headers().valueCharSequenceIterator(name);
+        if (!values.hasNext()) return null;
+        String value = values.next().toString();
+        if (values.hasNext()) throw Problem.invalid("the header " + name + " is repeated");
+        return value;
+    }
+
     int bodyLength() {
         return bodyLength;
     }
@@ -55,6 +74,11 @@ final class Exchange {
         if (length > body.length) body = Arrays.copyOf(body, Math.max(length, body.length * 2));
         content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
         bodyLength = length;
+    }
+
+    void dropBody() {
+        body = EMPTY;
+        bodyLength = 0;
     }
 
     byte[] takeBody() {

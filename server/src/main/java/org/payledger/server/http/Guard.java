@@ -1,5 +1,6 @@
 package org.payledger.server.http;
 
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +18,41 @@ final class Guard {
         this.authenticator = authenticator;
     }
 
-    /** Calls the route's handler if the caller may. */
-    CompletableFuture<Response> admit(Route route, Request request) {
-        if (route.permission() == Permission.PUBLIC) return route.handler().handle(request);
-        String header = request.header(HttpHeaderNames.AUTHORIZATION);
+    /**
+     * Judges a request by its head, so that nothing is held for a caller who may not send it.
+     *
+     * @return whether its key allows it; false if the route needs none, or if this node does not know the key yet
+     * @throws Problem if the caller may not
+     */
+    boolean check(Exchange exchange) {
+        Permission needed = exchange.endpoint.route().permission();
+        if (needed == Permission.PUBLIC) return false;
+        Permission granted = granted(header(exchange));
+        if (granted != Permission.PUBLIC && !granted.includes(needed)) {
+            throw new Problem(403, "forbidden", "this request needs "
+                    + (needed == Permission.ADMIN ? "an admin" : "a read-write") + " API key");
+        }
+        return granted != Permission.PUBLIC;
+    }
+
+    /**
+     * Looks for a key that {@link #check} did not know, since it may have been created a moment ago, through another
+     * node. Fails on the loop if the caller may not send the request.
+     */
+    CompletableFuture<?> lookFor(Exchange exchange, EventLoop loop) {
+        return authenticator.lookFor(keyIn(header(exchange))).handleAsync((_, failure) -> {
+            if (failure != null) throw Problem.of(failure);
+            if (!check(exchange)) throw Problem.unauthorized("the API key in Authorization is not valid");
+            return true;
+        }, loop);
+    }
+
+    private static String header(Exchange exchange) {
+        String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
         if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw Problem.unauthorized("send an API key in the header Authorization: Bearer <key>");
         }
-        Permission granted = granted(header);
-        if (granted != Permission.PUBLIC) return call(route, request, granted);
-        // The key may have been created a moment ago, through another node.
-        return authenticator.lookFor(keyIn(header)).thenComposeAsync(_ -> call(route, request, granted(header)),
-                request.eventLoop());
+        return header;
     }
 
     private Permission granted(String header) {
@@ -54,14 +78,5 @@ final class Guard {
             difference |= last.charAt(i) ^ header.charAt(i);
         }
         return difference == 0;
-    }
-
-    private static CompletableFuture<Response> call(Route route, Request request, Permission granted) {
-        if (granted == Permission.PUBLIC) throw Problem.unauthorized("the API key in Authorization is not valid");
-        if (!granted.includes(route.permission())) {
-            throw new Problem(403, "forbidden", "this request needs "
-                    + (route.permission() == Permission.ADMIN ? "an admin" : "a read-write") + " API key");
-        }
-        return route.handler().handle(request);
     }
 }

@@ -2,17 +2,25 @@ package org.payledger.server.http;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 import org.payledger.ledger.gateway.Gateway;
 
 /** What the connections of one event loop share. Only that loop changes it. */
 final class Loop {
+    /** Refusals are made in advance, since under overload they outnumber the other answers. */
+    static final Response FULL = Problem.overloaded("this node has too many requests in flight").response();
+    static final Response BUSY = Problem.overloaded("this node is taking requests faster than it can answer them")
+            .response();
+
     private final EventLoop eventLoop;
     private final Gateway gateway;
     private final int budgetBytes;
     private final Queue<Connection> answered = new ArrayDeque<>();
     private final Runnable sendAnswers = this::sendAnswers;
     private final Admission admission = new Admission();
+    private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
     private boolean sendScheduled;
     private int inFlightBytes;
     private long unreadBytes;
@@ -31,8 +39,30 @@ final class Loop {
         return gateway;
     }
 
-    Admission admission() {
-        return admission;
+    /** Whether a whole request may go ahead. If so, call {@link #finished} when it has its answer. */
+    boolean admit(Exchange exchange, long nanos) {
+        Permission permission = exchange.endpoint.route().permission();
+        // Operators and their probes must get through to a node that is overloaded.
+        if (permission == Permission.ADMIN || (permission == Permission.PUBLIC && exchange.bodyLength() == 0)) {
+            admission.force(exchange.reservedBytes);
+        } else if (!admission.admit(exchange.reservedBytes, nanos)) {
+            return false;
+        }
+        exchange.admittedBytes = exchange.reservedBytes;
+        return true;
+    }
+
+    void finished(Exchange exchange, long nanos) {
+        if (exchange.admittedBytes > 0) admission.finished(exchange.admittedBytes, nanos);
+    }
+
+    /** Notes a connection on which a body is arriving from a caller who has proved nothing yet. */
+    void addStranger(Connection connection) {
+        strangers.add(connection);
+    }
+
+    void removeStranger(Connection connection) {
+        strangers.remove(connection);
     }
 
     /** May be stale when read from another thread. */
@@ -40,8 +70,12 @@ final class Loop {
         return inFlightBytes;
     }
 
-    boolean reserve(int bytes) {
-        if (inFlightBytes + bytes > budgetBytes) return false;
+    /** Makes room by refusing strangers' uploads, the slowest first, so that they cannot keep others out. */
+    boolean reserve(int bytes, Connection asker) {
+        while (inFlightBytes + bytes > budgetBytes) {
+            if (strangers.isEmpty() || strangers.getFirst().equals(asker)) return false;
+            strangers.removeFirst().refuseUpload(FULL);
+        }
         inFlightBytes += bytes;
         return true;
     }

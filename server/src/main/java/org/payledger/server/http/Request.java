@@ -1,7 +1,6 @@
 package org.payledger.server.http;
 
 import io.netty.channel.EventLoop;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 
@@ -29,11 +28,7 @@ public final class Request {
 
     /** A header that may be sent at most once. */
     public @Nullable String header(CharSequence name) {
-        Iterator<? extends CharSequence> values = exchange.head.headers().valueCharSequenceIterator(name);
-        if (!values.hasNext()) return null;
-        String value = values.next().toString();
-        if (values.hasNext()) throw Problem.invalid("the header " + name + " is repeated");
-        return value;
+        return exchange.header(name);
     }
 
     public byte[] body() {
@@ -43,6 +38,11 @@ public final class Request {
     /** The body as a JSON object, which may hold only the fields named. */
     public Fields fields(String... known) {
         return Fields.parse(body).only(known);
+    }
+
+    /** Whether the caller still waits for the answer. To be asked on the event loop. */
+    public boolean wanted() {
+        return !exchange.abandoned;
     }
 
     /** When the request's head arrived, by {@link System#nanoTime}. */

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.server.api.MemoryLedger;
@@ -38,6 +39,7 @@ class HttpServerTest {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
     private final BlockingQueue<CompletableFuture<Response>> waiting = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
     private final List<Wire> wires = new ArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
 
@@ -46,7 +48,9 @@ class HttpServerTest {
                 .post("/echo", Permission.PUBLIC, request -> new Response(200, "text/plain", request.body()).now())
                 .get("/names/{id}/text", Permission.PUBLIC, request -> text(request.parameter()).now())
                 .get("/write", Permission.WRITE, _ -> text("done").now())
-                .get("/wait", Permission.PUBLIC, _ -> {
+                .post("/upload", Permission.WRITE, _ -> text("done").now())
+                .get("/wait", Permission.PUBLIC, request -> {
+                    requests.add(request);
                     CompletableFuture<Response> answer = new CompletableFuture<>();
                     waiting.add(answer);
                     return answer;
@@ -186,6 +190,38 @@ class HttpServerTest {
         assertThat(wire.call("GET", "/write", "", "Authorization: bearer admim").status()).isEqualTo(401);
         assertThat(wire.call("GET", "/write", "", "Authorization: Bearer reader").status()).isEqualTo(403);
         assertThat(wire.call("GET", "/write", "").headers()).containsEntry("WWW-Authenticate", "Bearer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X: none, 401", "Authorization: Bearer wrong, 401", "Authorization: Bearer reader, 403"})
+    void checksTheKeyBeforeTheBodyArrives(String header, int status) {
+        Wire wire = connect().send("POST /upload HTTP/1.1\r\n" + header + "\r\nContent-Length: 900\r\n\r\nx");
+        assertThat(wire.read().status()).isEqualTo(status);
+        assertThat(registry.get("payledger.http.in.flight").gauge().value()).isZero();
+        assertThat(wire.send(new byte[899]).call("POST", "/upload", "x", "Authorization: Bearer admin").status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void refusesAStrangersSlowUploadToMakeRoom() throws InterruptedException {
+        HttpServer server = start(new Limits(10, 1000, 10, LONG, LONG));
+        Wire slow = connect(server).send("POST /echo HTTP/1.1\r\nContent-Length: 900\r\n\r\n" + "x".repeat(500));
+        while (registry.get("payledger.http.in.flight").gauge().value() < 500) {
+            Thread.sleep(1);
+        }
+        assertThat(connect(server).call("POST", "/echo", "x".repeat(500)).status()).isEqualTo(200);
+        assertThat(slow.read().status()).isEqualTo(429);
+    }
+
+    @Test
+    void tellsAHandlerThatItsCallerHasGone() throws InterruptedException {
+        Wire wire = connect().send(WAIT);
+        Request request = requests.take();
+        assertThat(request.eventLoop().submit(request::wanted).sync().getNow()).isTrue();
+        wire.close();
+        while (request.eventLoop().submit(request::wanted).sync().getNow()) {
+            Thread.sleep(1);
+        }
     }
 
     @Test
