@@ -69,6 +69,13 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return shard < placements.size() ? placements.get(shard).holders() : List.of();
     }
 
+    /** The node that should lead a shard, or -1 while that node holds no replica of it. */
+    public int preferredLeaderOf(int shard) {
+        if (shard >= placements.size()) return -1;
+        Placement placement = placements.get(shard);
+        return placement.goal().stream().limit(1).filter(placement.members()::contains).findAny().orElse(-1);
+    }
+
     public List<Integer> shardsOn(int node) {
         return IntStream.range(0, placements.size()).filter(shard -> holdersOf(shard).contains(node)).boxed().toList();
     }

@@ -116,7 +116,8 @@ public final class Node implements AutoCloseable {
                 tuning.gather(), registry));
         var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
         var courier = new NetworkCourier(network, hosts::get, () -> maps.current().members().size(), thread);
-        leaders = new Leaders(courier, shard -> maps.current().holdersOf(shard));
+        leaders = new Leaders(courier, shard -> maps.current().holdersOf(shard),
+                shard -> maps.current().preferredLeaderOf(shard));
 
         var background = new BackgroundGateway(gatewayOn(thread), thread);
         courier.serveSweeps(background);

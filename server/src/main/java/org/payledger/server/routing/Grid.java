@@ -1,14 +1,19 @@
 package org.payledger.server.routing;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
@@ -21,30 +26,30 @@ import org.payledger.net.Service;
  */
 final class Grid {
     private static final int LEAST_NODES = 40;
-    private static final long SILENCE_MILLIS = 150;
-    private static final long SHUN_NANOS = MILLISECONDS.toNanos(5_000);
+    private static final long TICK_MILLIS = 50;
+    /** Silence is counted in ticks, so that a pause of this node is not held against a relay. */
+    private static final int TICKS_TO_PROBE = 2;
+    private static final int TICKS_TO_SHUN = 6;
+    private static final int TICKS_TO_RETRY = 40;
+    /** As a request, asks whether the relay is alive. As a reply, says that it was of no use. */
+    private static final byte[] NOTHING = {};
 
-    private static final class Relay {
-        volatile long heardNanos = System.nanoTime();
-        volatile long shunnedUntilNanos = heardNanos;
+    private static final class Carried {
+        final CompletableFuture<byte[]> reply = new CompletableFuture<>();
     }
 
     private final Network network;
     private final IntSupplier nodes;
-    private final ScheduledExecutorService timer;
     private final Map<Integer, Relay> relays = new ConcurrentHashMap<>();
 
     /** Takes a supplier of how many node numbers have been given out. */
     Grid(Network network, IntSupplier nodes, ScheduledExecutorService timer) {
         this.network = network;
         this.nodes = nodes;
-        this.timer = timer;
-        network.serve(Service.RELAY, (_, request, responder) -> direct(ByteBuffer.wrap(request).getInt(),
-                Arrays.copyOfRange(request, Integer.BYTES, request.length)).whenComplete((reply, failure) -> {
-                    if (failure == null) responder.reply(reply);
-                    else
-                        responder.reply(new byte[0]);
-                }));
+        timer.scheduleWithFixedDelay(() -> relays.values().forEach(Relay::tick), TICK_MILLIS, TICK_MILLIS,
+                MILLISECONDS);
+        network.serve(Service.RELAY, (_, request, responder) -> pass(request)
+                .whenComplete((reply, failure) -> responder.reply(failure == null ? reply : NOTHING)));
     }
 
     /** The node between two others, or the receiver if there is none. */
@@ -54,39 +59,76 @@ final class Grid {
         return corner == from || corner >= nodes ? to : corner;
     }
 
-    /** Calls a node's shard service, whose replies are never empty. */
-    CompletableFuture<byte[]> call(int node, byte[] request) {
+    /** Calls a node's shard service, whose replies are never empty. The lane is for a direct call. */
+    CompletableFuture<byte[]> call(int node, Lane lane, byte[] request, long timeoutMillis) {
+        Supplier<CompletableFuture<byte[]>> direct = () -> network.call(node, Service.SHARD, lane, request,
+                timeoutMillis);
         int count = nodes.getAsInt();
         int via = count < LEAST_NODES ? node : corner(network.self(), node, count);
-        if (via == node) return direct(node, request);
-        Relay relay = relays.computeIfAbsent(via, _ -> new Relay());
-        long sentNanos = System.nanoTime();
-        if (sentNanos - relay.shunnedUntilNanos < 0) return direct(node, request);
-
-        // Empty says that the relay was of no use.
-        var relayed = new CompletableFuture<byte[]>();
-        Runnable shun = () -> {
-            if (relayed.complete(new byte[0])) relay.shunnedUntilNanos = System.nanoTime() + SHUN_NANOS;
-        };
-        var watch = timer.scheduleWithFixedDelay(() -> {
-            if (System.nanoTime() - relay.heardNanos >= MILLISECONDS.toNanos(SILENCE_MILLIS)) shun.run();
-        }, SILENCE_MILLIS, SILENCE_MILLIS, MILLISECONDS);
-        network.call(via, Service.RELAY, Lane.FRAMES,
-                ByteBuffer.allocate(Integer.BYTES + request.length).putInt(node).put(request).array(),
-                Courier.DEADLINE_MILLIS).whenComplete((reply, failure) -> {
-                    watch.cancel(false);
-                    if (failure != null) {
-                        shun.run();
-                    } else {
-                        relay.heardNanos = System.nanoTime();
-                        relayed.complete(reply);
-                    }
-                });
-        return relayed.thenCompose(
-                reply -> reply.length > 0 ? CompletableFuture.completedFuture(reply) : direct(node, request));
+        if (via == node) return direct.get();
+        return relays.computeIfAbsent(via, Relay::new).carry(node, request, timeoutMillis)
+                .thenCompose(reply -> reply.length > 0 ? completedFuture(reply) : direct.get());
     }
 
-    private CompletableFuture<byte[]> direct(int node, byte[] request) {
-        return network.call(node, Service.SHARD, Lane.FRAMES, request, Courier.DEADLINE_MILLIS);
+    private CompletableFuture<byte[]> pass(byte[] request) {
+        if (request.length == 0) return completedFuture(NOTHING);
+        return network.call(ByteBuffer.wrap(request).getInt(), Service.SHARD, Lane.FRAMES,
+                Arrays.copyOfRange(request, Integer.BYTES, request.length), Courier.DEADLINE_MILLIS);
+    }
+
+    /** Another node as a relay. A slow receiver silences it too, so it is probed before it is shunned. It
+     * is used again once it answers. */
+    private final class Relay {
+        private final int node;
+        private final Set<Carried> waiting = ConcurrentHashMap.newKeySet();
+        private final AtomicInteger silentTicks = new AtomicInteger();
+        private volatile boolean shunned;
+
+        Relay(int node) {
+            this.node = node;
+        }
+
+        CompletableFuture<byte[]> carry(int to, byte[] request, long timeoutMillis) {
+            if (shunned) return completedFuture(NOTHING);
+            var carried = new Carried();
+            waiting.add(carried);
+            send(ByteBuffer.allocate(Integer.BYTES + request.length).putInt(to).put(request).array(), timeoutMillis)
+                    .whenComplete((reply, failure) -> {
+                        waiting.remove(carried);
+                        if (failure == null) carried.reply.complete(reply);
+                        else if (failure instanceof CallFailed call && call.reason() == CallFailed.Reason.TIMED_OUT)
+                            carried.reply.completeExceptionally(failure);
+                        else
+                            shun(carried);
+                    });
+            return carried.reply;
+        }
+
+        void tick() {
+            if (waiting.isEmpty() && !shunned) {
+                silentTicks.set(0);
+                return;
+            }
+            int ticks = silentTicks.incrementAndGet();
+            if (ticks == (shunned ? TICKS_TO_RETRY : TICKS_TO_PROBE)) send(NOTHING, Courier.DEADLINE_MILLIS);
+            if (ticks >= TICKS_TO_SHUN) waiting.forEach(this::shun);
+            if (ticks >= TICKS_TO_RETRY) silentTicks.set(0);
+        }
+
+        private CompletableFuture<byte[]> send(byte[] request, long timeoutMillis) {
+            var reply = network.call(node, Service.RELAY, Lane.FRAMES, request, timeoutMillis);
+            reply.thenRun(() -> {
+                silentTicks.set(0);
+                shunned = false;
+            });
+            return reply;
+        }
+
+        private void shun(Carried carried) {
+            waiting.remove(carried);
+            if (carried.reply.isDone()) return;
+            shunned = true;
+            carried.reply.complete(NOTHING);
+        }
     }
 }

@@ -5,8 +5,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Which node is thought to lead each shard. A wrong guess costs only time, since a leader proves itself for every
@@ -20,11 +22,14 @@ public final class Leaders {
 
     private final Courier courier;
     private final IntFunction<List<Integer>> holders;
+    private final Function<Integer, Integer> preferred;
     private final Map<Integer, Integer> known = new ConcurrentHashMap<>();
     private final Set<Search> searches = ConcurrentHashMap.newKeySet();
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
 
-    public Leaders(Courier courier, IntFunction<List<Integer>> holders) {
+    /** @param preferred the first guess for a shard, so that a starting node need not ask every other; may be -1 */
+    public Leaders(Courier courier, IntFunction<List<Integer>> holders, IntUnaryOperator preferred) {
+        this.preferred = preferred::applyAsInt;
         this.courier = courier;
         this.holders = holders;
     }
@@ -34,7 +39,7 @@ public final class Leaders {
     }
 
     int of(int shard) {
-        return known.getOrDefault(shard, UNKNOWN);
+        return known.computeIfAbsent(shard, preferred);
     }
 
     /** The listener is told the shard whenever a leader is found, on any thread. */
@@ -43,7 +48,7 @@ public final class Leaders {
     }
 
     void lost(int shard, int node) {
-        known.remove(shard, node);
+        known.replace(shard, node, UNKNOWN);
     }
 
     /** Asks every holder but the supposed leader, unless it is being asked already. */

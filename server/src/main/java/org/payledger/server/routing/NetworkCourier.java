@@ -53,7 +53,7 @@ public final class NetworkCourier implements Courier {
                 host.submit(access, frame, caller);
             return;
         }
-        grid.call(node, request((byte) access.ordinal(), shard, frame))
+        grid.call(node, Lane.FRAMES, request((byte) access.ordinal(), shard, frame), DEADLINE_MILLIS)
                 .whenComplete((answer, failure) -> {
                     if (failure != null) {
                         boolean full = failure instanceof CallFailed call
@@ -73,9 +73,8 @@ public final class NetworkCourier implements Courier {
             ShardHost host = hosts.apply(shard);
             return host == null ? CompletableFuture.completedFuture(false) : host.whenLeading(LEADING_WAIT_MILLIS);
         }
-        return network
-                .call(node, Service.SHARD, Lane.CONTROL, request(WHEN_LEADING, shard, new Frame(0, new byte[0])),
-                        4 * LEADING_WAIT_MILLIS)
+        return grid.call(node, Lane.CONTROL, request(WHEN_LEADING, shard, new Frame(0, new byte[0])),
+                4 * LEADING_WAIT_MILLIS)
                 .handle((answer, failure) -> failure == null && answer[0] == SUCCESS);
     }
 

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +29,7 @@ final class GridTest {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final Map<String, Network.Handler> handlers = new ConcurrentHashMap<>();
     private final List<String> hops = new CopyOnWriteArrayList<>();
+    private final BlockingQueue<String> probes = new LinkedBlockingQueue<>();
     private final Set<String> broken = ConcurrentHashMap.newKeySet();
     private final Set<String> silent = ConcurrentHashMap.newKeySet();
     private final List<Grid> grids = IntStream.range(0, NODES).mapToObj(this::node).toList();
@@ -40,7 +43,7 @@ final class GridTest {
     void aNodeTalksOnlyToItsRowAndColumn() throws Exception {
         for (int to = 0; to < NODES; to++) {
             for (Grid from : grids) {
-                assertThat(from.call(to, FRAME).get(10, SECONDS)).isEqualTo(FRAME);
+                assertThat(call(from, to).get(10, SECONDS)).isEqualTo(FRAME);
             }
         }
         assertThat(hops.stream().filter(hop -> hop.startsWith("12>") && !hop.equals("12>12")).distinct()).hasSize(18);
@@ -51,7 +54,7 @@ final class GridTest {
         broken.add("12>17");
         silent.add("12>18");
         for (int to : new int[]{47, 48, 47, 48}) {
-            assertThat(grids.get(12).call(to, FRAME).get(10, SECONDS)).isEqualTo(FRAME);
+            assertThat(call(grids.get(12), to).get(10, SECONDS)).isEqualTo(FRAME);
         }
         assertThat(hops).containsExactly("12>17", "12>47", "12>18", "12>48", "12>47", "12>48");
     }
@@ -59,8 +62,23 @@ final class GridTest {
     @Test
     void aReceiverThatOnlyTheRelayCannotReachIsCalledDirectly() throws Exception {
         broken.add("17>47");
-        assertThat(grids.get(12).call(47, FRAME).get(10, SECONDS)).isEqualTo(FRAME);
+        assertThat(call(grids.get(12), 47).get(10, SECONDS)).isEqualTo(FRAME);
         assertThat(hops).containsExactly("12>17", "17>47", "12>47");
+    }
+
+    @Test
+    void aSlowReceiverIsNotHeldAgainstItsRelay() throws Exception {
+        silent.add("17>47");
+        var slow = call(grids.get(12), 47);
+        for (int probe = 0; probe < 5; probe++)
+            assertThat(probes.poll(10, SECONDS)).isEqualTo("12>17");
+        assertThat(call(grids.get(12), 57).get(10, SECONDS)).isEqualTo(FRAME);
+        assertThat(slow).isNotDone();
+        assertThat(hops).containsExactly("12>17", "17>47", "12>17", "17>57");
+    }
+
+    private static CompletableFuture<byte[]> call(Grid from, int to) {
+        return from.call(to, Lane.FRAMES, FRAME, Courier.DEADLINE_MILLIS);
     }
 
     private Grid node(int self) {
@@ -86,7 +104,8 @@ final class GridTest {
 
     private CompletableFuture<byte[]> deliver(int from, int to, Service service, byte[] request) {
         String hop = from + ">" + to;
-        if (from == 12 || from == 17) hops.add(hop);
+        if (request.length == 0) probes.add(hop);
+        else if (from == 12 || from == 17) hops.add(hop);
         var answer = new CompletableFuture<byte[]>();
         var responder = new Network.Responder() {
             @Override

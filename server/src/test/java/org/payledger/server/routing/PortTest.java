@@ -26,6 +26,7 @@ class PortTest {
     private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private volatile int leader = 1;
+    private volatile int preferred = Leaders.UNKNOWN;
     private final Port port = new Port(thread, new Leaders(new Courier() {
         @Override
         public CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request) {
@@ -41,7 +42,7 @@ class PortTest {
         public CompletableFuture<Boolean> whenLeading(int node, int shard) {
             return CompletableFuture.completedFuture(node == leader);
         }
-    }, _ -> List.of(0, 1, 2)));
+    }, _ -> List.of(0, 1, 2), _ -> preferred));
 
     @AfterEach
     void stop() {
@@ -71,6 +72,17 @@ class PortTest {
         first.caller().refuse(Caller.Refusal.OVERLOADED);
         second.caller().reply(new byte[]{8});
         assertThat(reply.join()).containsExactly(8);
+    }
+
+    @Test
+    void triesThePreferredLeaderFirstAndOnlyOnce() throws InterruptedException {
+        preferred = 2;
+        leader = -1;
+        send();
+        Attempt first = attempts.take();
+        first.caller().refuse(Caller.Refusal.NOT_LEADER);
+        leader = 1;
+        assertThat(List.of(first.node(), attempts.take().node())).containsExactly(2, 1);
     }
 
     @Test

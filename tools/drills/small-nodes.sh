@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Loads a local cluster whose nodes are each held to one core and the heap of a 4 GiB machine. The load gets the other
+# cores. Each further argument is the options of one `payledger bench`. docs/scaling.md has the results. Needs Linux.
+#
+#   [SHARDS=N] [TUNING='"gather_micros": 3000'] tools/drills/small-nodes.sh 12 '--rate 25000 --flash-sale 6000'
+set -euo pipefail
+
+payledger=$(dirname "$0")/../../payledger
+nodes=$1
+dir=$(mktemp -d -p .)
+pids=()
+trap 'kill -9 "${pids[@]}" 2>/dev/null || true; wait 2>/dev/null; rm -rf "$dir"' EXIT
+
+address() { echo "127.0.0.1:$((${PORT:-7400} + 2 * $1))"; }
+
+mapfile -t addresses < <(for ((node = 0; node < nodes; node++)); do address $node; done)
+"$payledger" init --dir "$dir" ${SHARDS:+--shards "$SHARDS"} "${addresses[@]}" >/dev/null
+for ((node = 0; node < nodes; node++)); do
+  sed -i "1s/{/{\"tuning\": {${TUNING:-}},/" "$dir/node-$node/node.json"
+  PAYLEDGER_JAVA_OPTS="-XX:ActiveProcessorCount=1 -Xms2g -Xmx2g ${NODE_OPTS:-}" \
+    taskset -c $node "$payledger" node --dir "$dir/node-$node" >"$dir/log-$node" 2>&1 &
+  pids+=($!)
+done
+for ((node = 0; node < nodes; node++)); do
+  until curl -sf "http://$(address $node)/health" >/dev/null; do kill -0 "${pids[node]}" && sleep 0.2; done
+done
+
+for options in "${@:2}"; do
+  echo "# $options"
+  # shellcheck disable=SC2086 # The options are split into words on purpose.
+  taskset -c "$nodes-$(($(nproc) - 1))" "$payledger" bench --dir "$dir" --pids "$(IFS=, && echo "${pids[*]}")" $options
+done
+echo "elections: $(cat "$dir"/log-* | grep -c 'is LEADING'); most resident MB: $(($(ps -o rss= -p "${pids[*]}" | sort -n | tail -1) / 1024))"
