@@ -5,7 +5,7 @@ import java.lang.invoke.MethodType;
 
 /**
  * Encodes one record type, or a sealed interface of {@link Tag}ged records. Components may be {@code long},
- * {@code int}, {@code boolean}, {@code String}, {@code byte[]}, {@code BigInteger}, enums (by ordinal), other such
+ * {@code int}, {@code boolean}, {@code String}, {@code byte[]}, {@code Exact}, enums (by ordinal), other such
  * types, and lists of them; those marked {@link Nullable} may be null. A type may not contain itself. Thread-safe.
  */
 public final class Codec<T> {

@@ -47,12 +47,18 @@ public final class Decoder {
         return (long) Encoder.LONGS.get(bytes, skip(Long.BYTES));
     }
 
-    public BigInteger readExact() {
+    public Exact readExact() {
         long small = readLong();
-        if ((small & 1) == 0) return BigInteger.valueOf(small >> 1);
+        if ((small & 1) != 0) return readLargeExact();
+        return small == 0 ? Exact.ZERO : Exact.valueOf(small >> 1);
+    }
+
+    private Exact readLargeExact() {
         byte[] large = readBytes();
-        if (large.length == 0) throw new MalformedException("an integer of no bytes");
-        return new BigInteger(large);
+        if (large.length == 0 || large.length > Exact.BITS / Byte.SIZE) {
+            throw new MalformedException("an integer of " + large.length + " bytes");
+        }
+        return Exact.valueOf(new BigInteger(large));
     }
 
     public String readString() {

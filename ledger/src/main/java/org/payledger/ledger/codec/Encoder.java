@@ -2,7 +2,6 @@ package org.payledger.ledger.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.BigInteger;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -62,12 +61,12 @@ public final class Encoder {
     }
 
     /** Writes a small value as twice itself, and any other as 1 followed by its two's complement. */
-    public void writeExact(BigInteger value) {
-        if (value.bitLength() <= SMALL_BITS) {
-            writeLong(value.longValue() << 1);
+    public void writeExact(Exact value) {
+        if (value.fitsLong() && value.high() == value.low() >> SMALL_BITS) {
+            writeLong(value.low() << 1);
         } else {
             writeLong(1);
-            writeBytes(value.toByteArray());
+            writeBytes(value.toBigInteger().toByteArray());
         }
     }
 

@@ -7,7 +7,6 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ record Handles(MethodHandle writer, MethodHandle reader) {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
     private static final Map<Class<?>, String> SCALARS = Map.of(long.class, "Long", Long.class, "Long", int.class,
             "Int", Integer.class, "Int", boolean.class, "Boolean", String.class, "String", byte[].class, "Bytes",
-            BigInteger.class, "Exact");
+            Exact.class, "Exact");
 
     static Handles of(Class<?> type) {
         try {

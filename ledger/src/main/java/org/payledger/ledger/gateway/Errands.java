@@ -2,11 +2,11 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.HomeView;
@@ -79,7 +79,7 @@ final class Errands {
                 .thenApply(parts -> SpanView.of(home, parts))
                 .thenCompose(first -> {
                     List<Aid> aids = new ArrayList<>();
-                    BigInteger collected = BigInteger.ZERO;
+                    Exact collected = Exact.ZERO;
                     for (SpanView.Visited visited : first.parts()) {
                         aids.add(new Aid.Yield(id, visited.link().shard(), visited.counters()));
                         collected = collected.add(visited.link().counters().dueFrom(visited.counters()));

@@ -2,7 +2,6 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Total;
@@ -33,9 +33,9 @@ final class Snapshots {
 
     CompletableFuture<Snapshot> take() {
         return now().thenCompose(asOf -> tickAll().thenApply(statuses -> {
-            Map<String, BigInteger> totals = new TreeMap<>();
+            Map<String, Exact> totals = new TreeMap<>();
             for (ShardStatus status : statuses) {
-                status.totals().forEach(total -> totals.merge(total.currency(), total.net(), BigInteger::add));
+                status.totals().forEach(total -> totals.merge(total.currency(), total.net(), Exact::add));
             }
             return new Snapshot(asOf,
                     totals.entrySet().stream().map(total -> new Total(total.getKey(), total.getValue())).toList());
@@ -74,7 +74,7 @@ final class Snapshots {
         return calls.atOwner(from.slot, shard -> calls.read(shard, query)).thenCompose(reply -> {
             Reply.Homes homes = (Reply.Homes) reply;
             return Futures.all(homes.homes(), home -> spans.balanceAt(home, from.asOf)
-                    .thenApply(balance -> new Balance(home.id(), home.currency(), balance)))
+                    .thenApply(balance -> new Balance(home.id(), home.currency(), balance.toBigInteger())))
                     .thenCompose(found -> fill(new Cursor(from.asOf, homes.nextSlot(), homes.nextId(), from.endSlot),
                             limit, Stream.concat(before.stream(), found.stream()).toList()));
         });

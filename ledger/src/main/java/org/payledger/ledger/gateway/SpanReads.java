@@ -2,10 +2,10 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.SlotMap;
@@ -50,21 +50,21 @@ final class SpanReads {
     }
 
     /** @param home as of the same time */
-    CompletableFuture<BigInteger> balanceAt(HomeView home, long asOf) {
+    CompletableFuture<Exact> balanceAt(HomeView home, long asOf) {
         return Futures.all(home.links(), link -> {
             Link.Frozen frozen = link.frozen();
             return frozen != null && frozen.time() <= asOf
                     ? completedFuture(frozen.sums().balance())
                     : calls.read(link.shard(), new Query.BalanceAt(home.id(), asOf))
                             .thenApply(reply -> ((Reply.Amount) reply).amount());
-        }).thenApply(parts -> parts.stream().reduce(home.balance(), BigInteger::add));
+        }).thenApply(parts -> parts.stream().reduce(home.balance(), Exact::add));
     }
 
     CompletableFuture<Optional<Balance>> balanceAt(String id, long asOf) {
         return home(id, asOf).thenCompose(home -> home.isEmpty()
                 ? completedFuture(Optional.empty())
                 : balanceAt(home.get(), asOf)
-                        .thenApply(sum -> Optional.of(new Balance(id, home.get().currency(), sum))));
+                        .thenApply(sum -> Optional.of(new Balance(id, home.get().currency(), sum.toBigInteger()))));
     }
 
     private CompletableFuture<Optional<AccountView>> account(String id, int reads) {
@@ -90,7 +90,7 @@ final class SpanReads {
 
     private HomeView empty(String id, AccountKind kind, String currency) {
         return new HomeView(calls.shardOf(SlotMap.slotOf(id)), id, kind, currency,
-                new Home(0, 0, 0, BigInteger.ZERO, BigInteger.ZERO), Sums.ZERO, Counters.ZERO, List.of(),
-                BigInteger.ZERO);
+                new Home(0, 0, 0, Exact.ZERO, Exact.ZERO), Sums.ZERO, Counters.ZERO, List.of(),
+                Exact.ZERO);
     }
 }

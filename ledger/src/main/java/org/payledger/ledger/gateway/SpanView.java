@@ -1,9 +1,9 @@
 package org.payledger.ledger.gateway;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
@@ -39,14 +39,14 @@ record SpanView(HomeView home, List<Visited> parts) {
     }
 
     /** All that has ever added to what the account can spend. It only grows. */
-    BigInteger inflow() {
+    Exact inflow() {
         Sums sums = sums();
         return sums.credits().add(sums.released()).add(home.home().repaid())
-                .add(BigInteger.valueOf(home.home().creditLimit()));
+                .add(Exact.valueOf(home.home().creditLimit()));
     }
 
     /** All that has ever taken from what the account can spend. It only grows. */
-    BigInteger outflow() {
+    Exact outflow() {
         Sums sums = sums();
         return sums.debits().add(sums.reserved()).add(home.home().borrowed());
     }
@@ -62,12 +62,17 @@ record SpanView(HomeView home, List<Visited> parts) {
 
     AccountView view() {
         List<AccountView.Part> views = new ArrayList<>(parts.size() + 1);
-        views.add(new AccountView.Part(home.shard(), home.sums().balance(),
-                home.sums().rights(home.counters()).add(BigInteger.valueOf(home.home().creditLimit()))));
+        views.add(part(home.shard(), home.sums().balance(),
+                home.sums().rights(home.counters()).add(Exact.valueOf(home.home().creditLimit()))));
         for (Visited part : parts) {
-            views.add(new AccountView.Part(part.link.shard(), part.sums.balance(), part.sums.rights(part.counters)));
+            views.add(part(part.link.shard(), part.sums.balance(), part.sums.rights(part.counters)));
         }
         Sums sums = sums();
-        return new AccountView(home.definition(), sums.balance(), sums.held(), home.home().debt(), views);
+        return new AccountView(home.definition(), sums.balance().toBigInteger(), sums.held().toBigInteger(),
+                home.home().debt().toBigInteger(), views);
+    }
+
+    private static AccountView.Part part(int shard, Exact balance, Exact rights) {
+        return new AccountView.Part(shard, balance.toBigInteger(), rights.toBigInteger());
     }
 }

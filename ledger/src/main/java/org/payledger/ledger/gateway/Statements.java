@@ -2,7 +2,6 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
@@ -21,7 +21,7 @@ final class Statements {
             .thenComparingInt(Recorded::shard).thenComparingLong(Recorded::position);
 
     /** The range's end and balances, and the last entry that has been looked at. */
-    private record Cursor(String account, long asOf, BigInteger opening, BigInteger closing, long time, int shard,
+    private record Cursor(String account, long asOf, Exact opening, Exact closing, long time, int shard,
             long position) {
         Cursor after(Recorded last) {
             return new Cursor(account, asOf, opening, closing, last.time(), last.shard(), last.position());
@@ -60,10 +60,11 @@ final class Statements {
         });
     }
 
-    private CompletableFuture<BigInteger> balance(String id, long asOf) {
+    private CompletableFuture<Exact> balance(String id, long asOf) {
         return asOf == 0
-                ? completedFuture(BigInteger.ZERO)
-                : spans.balanceAt(id, asOf).thenApply(balance -> balance.map(Balance::balance).orElse(BigInteger.ZERO));
+                ? completedFuture(Exact.ZERO)
+                : spans.balanceAt(id, asOf)
+                        .thenApply(balance -> balance.map(Balance::balance).map(Exact::valueOf).orElse(Exact.ZERO));
     }
 
     private CompletableFuture<Optional<Statement>> page(Cursor from, Request request) {
@@ -80,7 +81,8 @@ final class Statements {
             return new Merge<Recorded>(
                     (shard, last, count) -> entries(shard, last == null ? from : from.after(last), count), ORDER,
                     wanted, last -> Cursors.format(Cursor.class, from.after(last)), request.limit).page(shards);
-        }).thenApply(page -> Optional.of(new Statement(from.asOf, from.opening, from.closing, page)));
+        }).thenApply(page -> Optional
+                .of(new Statement(from.asOf, from.opening.toBigInteger(), from.closing.toBigInteger(), page)));
     }
 
     private CompletableFuture<Merge.Slice<Recorded>> entries(int shard, Cursor from, int count) {

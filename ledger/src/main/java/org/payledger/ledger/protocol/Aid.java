@@ -1,6 +1,6 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 
@@ -26,5 +26,5 @@ public sealed interface Aid {
 
     /** At some instant during this request, the whole account could spend no more than this. */
     @Tag(5)
-    record Bound(String account, BigInteger atMost) implements Aid {}
+    record Bound(String account, Exact atMost) implements Aid {}
 }

@@ -1,8 +1,8 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Anomaly;
@@ -50,7 +50,7 @@ public sealed interface Command {
 
     /** To a part: takes in the home's counters, then gives up to {@code wanted} of its rights. */
     @Tag(9)
-    record Gather(String account, Counters home, BigInteger wanted) implements Command {}
+    record Gather(String account, Counters home, Exact wanted) implements Command {}
 
     /** To a home: gives rights to a part. */
     @Tag(10)

@@ -1,26 +1,26 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
+import org.payledger.ledger.codec.Exact;
 
 /**
  * One side's count of the rights that have passed between a part and its home. Both only grow.
  *
  * @param era rises when a former home becomes a part, so that counters from its earlier life as one are ignored
  */
-public record Counters(int era, BigInteger given, BigInteger received) {
-    public static final Counters ZERO = new Counters(0, BigInteger.ZERO, BigInteger.ZERO);
+public record Counters(int era, Exact given, Exact received) {
+    public static final Counters ZERO = new Counters(0, Exact.ZERO, Exact.ZERO);
 
-    public Counters give(BigInteger amount) {
+    public Counters give(Exact amount) {
         return new Counters(era, given.add(amount), received);
     }
 
-    public Counters receive(BigInteger amount) {
+    public Counters receive(Exact amount) {
         return new Counters(era, given, received.add(amount));
     }
 
     /** What the other side has given and this side has not yet received. */
-    public BigInteger dueFrom(Counters other) {
-        return era == other.era ? other.given.subtract(received).max(BigInteger.ZERO) : BigInteger.ZERO;
+    public Exact dueFrom(Counters other) {
+        return era == other.era ? other.given.subtract(received).max(Exact.ZERO) : Exact.ZERO;
     }
 
     /** The same counters as the other side holds them when nothing is on its way. */

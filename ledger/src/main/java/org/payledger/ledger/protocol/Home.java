@@ -1,22 +1,22 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
+import org.payledger.ledger.codec.Exact;
 
 /**
  * What only an account's home knows. Its debt, {@code borrowed - repaid}, mirrors the balance of {@code owed:}.
  *
  * @param created when the account came to exist
  */
-public record Home(long created, long openingBalance, long creditLimit, BigInteger borrowed, BigInteger repaid) {
-    public BigInteger debt() {
+public record Home(long created, long openingBalance, long creditLimit, Exact borrowed, Exact repaid) {
+    public Exact debt() {
         return borrowed.subtract(repaid);
     }
 
     public Home borrow(long amount) {
-        return new Home(created, openingBalance, creditLimit, borrowed.add(BigInteger.valueOf(amount)), repaid);
+        return new Home(created, openingBalance, creditLimit, borrowed.add(Exact.valueOf(amount)), repaid);
     }
 
     public Home repay(long amount) {
-        return new Home(created, openingBalance, creditLimit, borrowed, repaid.add(BigInteger.valueOf(amount)));
+        return new Home(created, openingBalance, creditLimit, borrowed, repaid.add(Exact.valueOf(amount)));
     }
 }

@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
 import java.util.List;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 
@@ -12,7 +12,7 @@ import org.payledger.ledger.model.AccountKind;
  * @param balance of the home's own part, at the time that was asked for
  */
 public record HomeView(int shard, String id, AccountKind kind, String currency, Home home, Sums sums,
-        Counters counters, List<Link> links, BigInteger balance) {
+        Counters counters, List<Link> links, Exact balance) {
     /** The links to parts that are not frozen. */
     public List<Link> activeLinks() {
         return links.isEmpty() ? links : links.stream().filter(link -> link.frozen() == null).toList();

@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 
 /**
  * A debit that its shard can neither make nor refuse alone.
@@ -12,5 +12,5 @@ import org.jspecify.annotations.Nullable;
  * @param counters the part's
  * @param home present if the shard is the account's home
  */
-public record Need(String account, long debit, BigInteger missing, boolean forced, Counters counters,
+public record Need(String account, long debit, Exact missing, boolean forced, Counters counters,
         @Nullable HomeView home) {}

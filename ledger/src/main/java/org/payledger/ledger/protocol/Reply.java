@@ -1,7 +1,7 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
 import java.util.List;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
@@ -86,7 +86,7 @@ public sealed interface Reply {
     record OneHome(HomeView view) implements Reply {}
 
     @Tag(18)
-    record Amount(BigInteger amount) implements Reply {}
+    record Amount(Exact amount) implements Reply {}
 
     /** @param full whether the page was ended by its limit or its size, so that more may follow */
     @Tag(19)

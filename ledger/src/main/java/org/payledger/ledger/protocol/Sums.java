@@ -1,23 +1,23 @@
 package org.payledger.ledger.protocol;
 
-import java.math.BigInteger;
+import org.payledger.ledger.codec.Exact;
 
 /** What has been posted to and held on one part of an account. Each sum only grows. */
-public record Sums(BigInteger credits, BigInteger debits, BigInteger reserved, BigInteger released) {
-    public static final Sums ZERO = new Sums(BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
+public record Sums(Exact credits, Exact debits, Exact reserved, Exact released) {
+    public static final Sums ZERO = new Sums(Exact.ZERO, Exact.ZERO, Exact.ZERO, Exact.ZERO);
 
     public Sums post(long amount) {
         return amount > 0
-                ? new Sums(credits.add(BigInteger.valueOf(amount)), debits, reserved, released)
-                : new Sums(credits, debits.add(BigInteger.valueOf(-amount)), reserved, released);
+                ? new Sums(credits.add(Exact.valueOf(amount)), debits, reserved, released)
+                : new Sums(credits, debits.add(Exact.valueOf(-amount)), reserved, released);
     }
 
     public Sums reserve(long amount) {
-        return new Sums(credits, debits, reserved.add(BigInteger.valueOf(amount)), released);
+        return new Sums(credits, debits, reserved.add(Exact.valueOf(amount)), released);
     }
 
     public Sums release(long amount) {
-        return new Sums(credits, debits, reserved, released.add(BigInteger.valueOf(amount)));
+        return new Sums(credits, debits, reserved, released.add(Exact.valueOf(amount)));
     }
 
     public Sums plus(Sums other) {
@@ -25,16 +25,16 @@ public record Sums(BigInteger credits, BigInteger debits, BigInteger reserved, B
                 released.add(other.released));
     }
 
-    public BigInteger balance() {
+    public Exact balance() {
         return credits.subtract(debits);
     }
 
-    public BigInteger held() {
+    public Exact held() {
         return reserved.subtract(released);
     }
 
     /** The rights of a part with these sums and counters, before any credit limit. */
-    public BigInteger rights(Counters counters) {
+    public Exact rights(Counters counters) {
         return balance().subtract(held()).add(counters.received()).subtract(counters.given());
     }
 }

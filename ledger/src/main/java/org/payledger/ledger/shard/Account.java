@@ -1,7 +1,7 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
@@ -61,13 +61,13 @@ final class Account {
         role = new AccountRow.AtHome(home, atHome().links(), atHome().activeLinks());
     }
 
-    BigInteger debt() {
-        return isHome() ? home().debt() : BigInteger.ZERO;
+    Exact debt() {
+        return isHome() ? home().debt() : Exact.ZERO;
     }
 
-    BigInteger rights() {
-        BigInteger rights = sums.rights(counters);
-        return isHome() ? rights.add(BigInteger.valueOf(home().creditLimit())) : rights;
+    Exact rights() {
+        Exact rights = sums.rights(counters);
+        return isHome() ? rights.add(Exact.valueOf(home().creditLimit())) : rights;
     }
 
     /** On a part that is not the home: takes in the home's counters. */

@@ -1,12 +1,12 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
@@ -59,8 +59,8 @@ final class AccountBook {
     }
 
     Account createHome(AccountDefinition definition) {
-        Home home = new Home(header.clock, definition.openingBalance(), definition.creditLimit(), BigInteger.ZERO,
-                BigInteger.ZERO);
+        Home home = new Home(header.clock, definition.openingBalance(), definition.creditLimit(), Exact.ZERO,
+                Exact.ZERO);
         return create(definition.id(), definition.kind(), definition.currency(), new AccountRow.AtHome(home, 0, 0));
     }
 
@@ -90,7 +90,7 @@ final class AccountBook {
     }
 
     void setLinks(Account home, List<Link> links) {
-        Counters totals = new Counters(home.counters.era(), BigInteger.ZERO, BigInteger.ZERO);
+        Counters totals = new Counters(home.counters.era(), Exact.ZERO, Exact.ZERO);
         int active = 0;
         for (Link link : links) {
             totals = totals.give(link.counters().given()).receive(link.counters().received());
@@ -105,7 +105,7 @@ final class AccountBook {
         home.role = new AccountRow.AtHome(home.home(), links.size(), active);
     }
 
-    HomeView view(Account home, BigInteger balance) {
+    HomeView view(Account home, Exact balance) {
         return new HomeView(territory.shard, home.id, home.kind, home.currency, home.home(), home.sums, home.counters,
                 links(home), balance);
     }
@@ -124,7 +124,7 @@ final class AccountBook {
             AccountRow row = account.row();
             if (row.equals(account.stored)) continue;
             Checks.invariant(account.kind.unlimited() || account.rights().signum() >= 0, "no overdraft", account.id);
-            BigInteger before = account.stored == null ? BigInteger.ZERO : account.stored.sums().balance();
+            Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
             header.addToTotal(account.currency, account.sums.balance().subtract(before));
             rows.put(account.key, row);
         }

@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -42,7 +42,7 @@ final class AccountReads {
 
     Reply balanceAt(String id, long asOf) {
         Account part = book.find(id);
-        return new Reply.Amount(part == null ? BigInteger.ZERO : history.balanceAt(part, asOf));
+        return new Reply.Amount(part == null ? Exact.ZERO : history.balanceAt(part, asOf));
     }
 
     Reply entries(Query.Entries query) {

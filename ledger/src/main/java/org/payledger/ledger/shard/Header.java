@@ -1,6 +1,5 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Checks;
@@ -34,7 +34,7 @@ public final class Header {
     long parkedKeys;
     final List<Long> openAnomalies;
 
-    private final Map<String, BigInteger> totals = new TreeMap<>();
+    private final Map<String, Exact> totals = new TreeMap<>();
     private final Store store;
 
     Header(Store store) {
@@ -64,8 +64,8 @@ public final class Header {
         return CODEC.read(in);
     }
 
-    void addToTotal(String currency, BigInteger change) {
-        totals.merge(currency, change, BigInteger::add);
+    void addToTotal(String currency, Exact change) {
+        totals.merge(currency, change, Exact::add);
     }
 
     List<Total> totals() {

@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -18,13 +18,13 @@ final class History {
     private static final int ENTRIES_PER_MARK = 32;
     private static final long LAST_POSITION = (1L << 48) - 1;
 
-    private record Mark(long position, BigInteger balance) {}
+    private record Mark(long position, Exact balance) {}
 
-    private final Rows<BigInteger> marks;
+    private final Rows<Exact> marks;
     private final Journal journal;
 
     History(Store store, Journal journal) {
-        marks = new Rows<>(store, Table.MARKS, BigInteger.class);
+        marks = new Rows<>(store, Table.MARKS, Exact.class);
         this.journal = journal;
     }
 
@@ -38,12 +38,12 @@ final class History {
         }
     }
 
-    BigInteger balanceAt(Account account, long time) {
+    Exact balanceAt(Account account, long time) {
         if (account.lastTime <= time) return account.sums.balance();
         Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();
-        BigInteger balance = mark.balance;
+        Exact balance = mark.balance;
         for (Recorded later : walkBack(account.id, mark.position, 0, recorded -> recorded.time() > time)) {
-            balance = balance.subtract(BigInteger.valueOf(later.transaction().entryOf(account.id).amount()));
+            balance = balance.subtract(Exact.valueOf(later.transaction().entryOf(account.id).amount()));
         }
         return balance;
     }

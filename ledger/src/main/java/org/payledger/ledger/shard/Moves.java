@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
@@ -146,9 +146,9 @@ final class Moves {
     private Parcel demote(Account account) {
         Home home = account.home();
         List<Link> links = new ArrayList<>(book.links(account));
-        BigInteger rights = account.rights();
+        Exact rights = account.rights();
         Counters counters = new Counters(account.counters.era() + 1, account.counters.given(),
-                account.counters.received().add(BigInteger.valueOf(home.creditLimit())));
+                account.counters.received().add(Exact.valueOf(home.creditLimit())));
         counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
         if (home.debt().signum() > 0) postings.debts.delete(account.key);
         book.setLinks(account, List.of());

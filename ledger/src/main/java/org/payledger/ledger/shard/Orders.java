@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
@@ -62,7 +62,7 @@ final class Orders {
     Reply create(AccountDefinition definition, List<Aid> aids) {
         Account existing = book.find(definition.id());
         if (existing != null) {
-            return book.view(existing, BigInteger.ZERO).definition().equals(definition)
+            return book.view(existing, Exact.ZERO).definition().equals(definition)
                     ? new Reply.Created(true)
                     : Reply.Refused.of(Refusal.Reason.ACCOUNT_EXISTS, definition.id());
         }

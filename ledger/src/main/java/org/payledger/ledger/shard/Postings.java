@@ -1,10 +1,10 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
@@ -30,7 +30,7 @@ final class Postings {
     static final Predicate<String> VOLUNTARY = _ -> false;
     static final Predicate<String> FORCED = _ -> true;
 
-    private static final BigInteger LARGEST_REPAYMENT = BigInteger.ONE.shiftLeft(62);
+    private static final Exact LARGEST_REPAYMENT = Exact.valueOf(1L << 62);
 
     final Rows<Rows.Present> debts;
 
@@ -85,8 +85,8 @@ final class Postings {
             if (account.kind.unlimited()) continue;
             long debit = -leg.amount();
             boolean isForced = forced.test(account.id);
-            BigInteger debt = isForced ? BigInteger.ZERO : account.debt();
-            BigInteger missing = BigInteger.valueOf(debit).add(debt).subtract(account.rights());
+            Exact debt = isForced ? Exact.ZERO : account.debt();
+            Exact missing = Exact.valueOf(debit).add(debt).subtract(account.rights());
             boolean lacks = missing.signum() > 0;
             if (!lacks && (account.isHome() || isForced || granted(aids, account.id))) {
                 if (debt.signum() > 0) indebting.add(leg);
@@ -105,7 +105,7 @@ final class Postings {
         for (Leg leg : indebting) {
             Account account = book.get(leg.account());
             if (forced.test(account.id)) {
-                borrowUpTo(account, BigInteger.valueOf(-leg.amount()));
+                borrowUpTo(account, Exact.valueOf(-leg.amount()));
             } else {
                 repay(account);
             }
@@ -140,14 +140,14 @@ final class Postings {
         return recorded;
     }
 
-    Need need(Account account, long debit, BigInteger missing, boolean forced) {
+    Need need(Account account, long debit, Exact missing, boolean forced) {
         HomeView home = account.isHome() ? book.view(account, account.sums.balance()) : null;
         return new Need(account.id, debit, missing, forced, account.counters, home);
     }
 
     /** On a home: borrows from {@code owed:} until its rights reach an amount. */
-    void borrowUpTo(Account account, BigInteger rights) {
-        long amount = rights.subtract(account.rights()).min(LARGEST_REPAYMENT).max(BigInteger.ZERO).longValueExact();
+    void borrowUpTo(Account account, Exact rights) {
+        long amount = rights.subtract(account.rights()).min(LARGEST_REPAYMENT).max(Exact.ZERO).longValueExact();
         if (amount == 0) return;
         String owed = Accounts.owed(account.id);
         if (book.find(owed) == null)
@@ -173,7 +173,7 @@ final class Postings {
 
     static boolean provenShort(List<Aid> aids, String account, long debit) {
         return aids.stream().anyMatch(aid -> aid instanceof Aid.Bound bound && bound.account().equals(account)
-                && bound.atMost().compareTo(BigInteger.valueOf(debit)) < 0);
+                && bound.atMost().compareTo(Exact.valueOf(debit)) < 0);
     }
 
     /** See {@link Entry}. */

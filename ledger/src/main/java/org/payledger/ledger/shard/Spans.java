@@ -1,9 +1,9 @@
 package org.payledger.ledger.shard;
 
-import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -70,7 +70,7 @@ final class Spans {
         Account part = book.find(gather.account());
         if (part != null && !part.isHome()) {
             part.receive(gather.home());
-            part.counters = part.counters.give(part.rights().min(gather.wanted()).max(BigInteger.ZERO));
+            part.counters = part.counters.give(part.rights().min(gather.wanted()).max(Exact.ZERO));
         }
         return part(gather.account());
     }
@@ -85,15 +85,15 @@ final class Spans {
         if (!need.forced()) postings.repay(home);
 
         // A gather may have taken rights from the asker since it counted what it lacks.
-        BigInteger taken = link.counters().received().subtract(need.counters().given());
-        BigInteger wanted = need.missing().add(taken).max(BigInteger.ZERO);
+        Exact taken = link.counters().received().subtract(need.counters().given());
+        Exact wanted = need.missing().add(taken).max(Exact.ZERO);
         // Rights already on their way may be a lost grant, which is enough, or meant for a rival debit, which is not.
-        BigInteger least = wanted.subtract(need.counters().dueFrom(link.counters())).max(BigInteger.ZERO);
+        Exact least = wanted.subtract(need.counters().dueFrom(link.counters())).max(Exact.ZERO);
         if (Postings.provenShort(ask.aids(), home.id, need.debit())) {
             if (!need.forced()) return new Reply.Aided(bound(ask.aids(), home.id));
             postings.borrowUpTo(home, wanted);
         }
-        BigInteger missing = least.add(need.forced() ? BigInteger.ZERO : home.debt()).subtract(home.rights());
+        Exact missing = least.add(need.forced() ? Exact.ZERO : home.debt()).subtract(home.rights());
         if (missing.signum() > 0) {
             return new Reply.Lacking(territory.shard,
                     List.of(postings.need(home, need.debit(), missing, need.forced())));
@@ -152,7 +152,7 @@ final class Spans {
         if (part == null) return new Reply.Part(territory.shard, Sums.ZERO, Counters.ZERO, 0, 0);
         return part.role instanceof AccountRow.Away away
                 ? new Reply.Part(territory.shard, part.sums, part.counters, away.epoch(), part.lastTime)
-                : new Reply.Part(territory.shard, part.sums, new Counters(-1, BigInteger.ZERO, BigInteger.ZERO), 0, 0);
+                : new Reply.Part(territory.shard, part.sums, new Counters(-1, Exact.ZERO, Exact.ZERO), 0, 0);
     }
 
     /** Looks through some of the parts whose homes are elsewhere. */
@@ -193,7 +193,7 @@ final class Spans {
     private @Nullable Link receive(Account home, int shard, Counters part) {
         Link link = book.link(home, shard);
         if (link == null) return null;
-        BigInteger due = link.counters().dueFrom(part);
+        Exact due = link.counters().dueFrom(part);
         if (due.signum() == 0) return link;
         Link received = link.with(link.counters().receive(due));
         book.setLink(home, received);

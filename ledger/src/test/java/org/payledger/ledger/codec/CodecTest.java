@@ -49,17 +49,32 @@ final class CodecTest {
             Header.Stored.class, SlotMap.class, Move.class);
     private static final List<Class<?>> SENT = List.of(Command.class, Query.class, Reply.class);
 
-    private record Sample(long number, @Fixed long hash, int small, boolean flag, String text, BigInteger exact,
+    private record Sample(long number, @Fixed long hash, int small, boolean flag, String text, Exact exact,
             List<String> list, @Nullable Long optional, AccountKind kind, Order order) {}
 
     @Property(seed = "1")
     void decodesWhatItEncodes(@ForAll long number, @ForAll int small, @ForAll boolean flag, @ForAll List<Integer> list,
-            @ForAll BigInteger exact, @ForAll AccountKind kind) {
-        Sample sample = new Sample(number, ~number, small, flag, "é" + small, exact.shiftLeft(small & 127),
+            @ForAll long exact, @ForAll AccountKind kind) {
+        Sample sample = new Sample(number, ~number, small, flag, "é" + small,
+                Exact.valueOf(BigInteger.valueOf(exact).shiftLeft(small & 63)),
                 list.stream().map(String::valueOf).toList(), flag ? null : number, kind,
                 new Order.Release(new TransactionId(3, 4, small)));
         Codec<Sample> codec = Codec.of(Sample.class);
         assertThat(codec.decode(codec.encode(sample))).isEqualTo(sample);
+    }
+
+    @Property(seed = "1")
+    void exactAgreesWithBigInteger(@ForAll long high, @ForAll long low, @ForAll long otherHigh, @ForAll long otherLow) {
+        Exact one = new Exact(high >> 2, low);
+        Exact other = new Exact(otherHigh >> 2, otherLow);
+        BigInteger big = BigInteger.valueOf(high >> 2).shiftLeft(64).add(new BigInteger(Long.toUnsignedString(low)));
+        assertThat(one.toBigInteger()).isEqualTo(big);
+        assertThat(Exact.valueOf(big)).isEqualTo(one);
+        assertThat(one.add(other).toBigInteger()).isEqualTo(big.add(other.toBigInteger()));
+        assertThat(one.subtract(other).toBigInteger()).isEqualTo(big.subtract(other.toBigInteger()));
+        assertThat(one.compareTo(other)).isEqualTo(big.compareTo(other.toBigInteger()));
+        assertThat(one.signum()).isEqualTo(big.signum());
+        assertThat(Codec.of(Exact.class).encode(one)[0] == 2).as("the long form").isEqualTo(big.bitLength() > 62);
     }
 
     @Test
@@ -112,6 +127,7 @@ final class CodecTest {
         if (type instanceof ParameterizedType list)
             return "[" + describe(list.getActualTypeArguments()[0], lines) + "]";
         Class<?> raw = (Class<?>) type;
+        if (raw == Exact.class) return "BigInteger"; // The name under which its encoding was released.
         String name = raw.getTypeName().replaceAll(".*\\.", "");
         if (raw.isEnum()) {
             for (Object constant : raw.getEnumConstants()) {

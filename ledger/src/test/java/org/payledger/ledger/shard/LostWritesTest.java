@@ -2,13 +2,13 @@ package org.payledger.ledger.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
@@ -25,7 +25,8 @@ import org.payledger.ledger.store.MemoryStore;
  */
 final class LostWritesTest {
     static Stream<Command> aboutWhatWasLost() {
-        return Stream.of(new Command.Ask(1, new Need("lost", 5, BigInteger.ONE, true, Counters.ZERO, null), List.of()),
+        return Stream.of(
+                new Command.Ask(1, new Need("lost", 5, Exact.valueOf(1), true, Counters.ZERO, null), List.of()),
                 new Command.Repay("lost", List.of()),
                 new Command.Freeze("lost", new Reply.Part(1, Sums.ZERO, Counters.ZERO, 1, 1)),
                 new Command.Rest("lost", 1), new Command.FlagOverdue(List.of(7L), 9));

@@ -1,7 +1,7 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.util.List;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.shard.AccountRow;
 
 /** A number in an account's row that is a plain sum over the journal. */
@@ -30,13 +30,13 @@ enum Figure {
         return words;
     }
 
-    BigInteger in(AccountRow row) {
+    Exact in(AccountRow row) {
         return switch (this) {
             case CREDITS -> row.sums().credits();
             case DEBITS -> row.sums().debits();
             case RESERVED -> row.sums().reserved();
             case RELEASED -> row.sums().released();
-            case LAST_POSITION -> BigInteger.valueOf(row.lastPosition());
+            case LAST_POSITION -> Exact.valueOf(row.lastPosition());
         };
     }
 }

@@ -1,7 +1,7 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
@@ -38,7 +38,7 @@ record Interval(StoreView start, long startNanos, Tallies tallies) implements Au
                 Tallies.check(account, tally, before, after, findings);
             }
             if (after != null) {
-                rights.check(end, account, after, before == null ? BigInteger.ZERO : before.counters().received());
+                rights.check(end, account, after, before == null ? Exact.ZERO : before.counters().received());
             }
         }
     }

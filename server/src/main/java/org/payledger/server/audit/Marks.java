@@ -1,10 +1,10 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.RowKeys;
@@ -15,7 +15,7 @@ import org.payledger.ledger.store.StoreReader;
  * the two. Those entries lie far apart in the journal, so in a long one it checks a random sample, new in each pass.
  */
 final class Marks {
-    private static final Codec<BigInteger> BALANCE = Codec.of(BigInteger.class);
+    private static final Codec<Exact> BALANCE = Codec.of(Exact.class);
     /** After the account's id come a zero, a time and a position. */
     private static final int SUFFIX_BYTES = 1 + 8 + 6;
     /** A longer journal has about as many marks checked as one of this length. */
@@ -25,7 +25,7 @@ final class Marks {
     private final Findings findings;
     private String account = "";
     private long previousPosition;
-    private BigInteger previousBalance = BigInteger.ZERO;
+    private Exact previousBalance = Exact.ZERO;
 
     Marks(Findings findings) {
         this.findings = findings;
@@ -36,10 +36,10 @@ final class Marks {
         if (!owner.equals(account)) {
             account = owner;
             previousPosition = 0;
-            previousBalance = BigInteger.ZERO;
+            previousBalance = Exact.ZERO;
         }
         long position = RowKeys.positionOf(key);
-        BigInteger stored = AccountRows.decode(BALANCE, account, value, findings);
+        Exact stored = AccountRows.decode(BALANCE, account, value, findings);
         if (stored != null && random.nextLong(view.lastPosition() + 1) < FULLY_CHECKED_RECORDS) {
             stored = compare(view, position, stored);
         }
@@ -48,14 +48,14 @@ final class Marks {
     }
 
     /** Returns the balance that the entries give. */
-    private BigInteger compare(StoreReader view, long position, BigInteger stored) {
-        BigInteger expected = previousBalance;
+    private Exact compare(StoreReader view, long position, Exact stored) {
+        Exact expected = previousBalance;
         long at = position;
         while (at > previousPosition && at <= view.lastPosition()) {
             Recorded recorded = JournalReader.recordAt(view, findings.shard(), at);
             Entry entry = recorded == null ? null : entryOf(recorded);
             if (entry == null || entry.back() < 0) break;
-            expected = expected.add(BigInteger.valueOf(entry.amount()));
+            expected = expected.add(Exact.valueOf(entry.amount()));
             at = entry.back() == 0 ? 0 : at - entry.back();
         }
         if (at != previousPosition) {

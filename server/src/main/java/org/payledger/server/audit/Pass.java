@@ -1,11 +1,11 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.AccountRow;
@@ -114,7 +114,7 @@ final class Pass {
             AccountRow row = AccountRows.decode(AccountRows.ROW, account, value, findings);
             if (row != null) {
                 sketch.subtract(slot[0], account, row);
-                rights.check(view, account, row, BigInteger.ZERO);
+                rights.check(view, account, row, Exact.ZERO);
             }
             accounts++;
             return true;

@@ -1,12 +1,12 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
@@ -40,12 +40,12 @@ final class Rights {
     }
 
     /** Asks other shards only if the part has received more than {@code receivedBefore}. */
-    void check(StoreReader view, String account, AccountRow row, BigInteger receivedBefore) {
+    void check(StoreReader view, String account, AccountRow row, Exact receivedBefore) {
         Sums sums = row.sums();
         Counters counters = row.counters();
         long limit = row.role() instanceof AccountRow.AtHome home ? home.home().creditLimit() : 0;
-        BigInteger had = sums.credits().add(sums.released()).add(counters.received()).add(BigInteger.valueOf(limit));
-        BigInteger used = sums.debits().add(sums.reserved()).add(counters.given());
+        Exact had = sums.credits().add(sums.released()).add(counters.received()).add(Exact.valueOf(limit));
+        Exact used = sums.debits().add(sums.reserved()).add(counters.given());
         if (used.compareTo(had) > 0 && row.kind() != AccountKind.FUNDING && row.kind() != AccountKind.OWED) {
             report(account, "is overdrawn by " + used.subtract(had));
         }
@@ -72,8 +72,8 @@ final class Rights {
                 : AccountRows.decode(AccountRows.SPAN, account, view.get(Table.SPANS, RowKeys.account(account)),
                         findings);
         List<Link> links = span == null ? List.of() : span.links();
-        BigInteger given = BigInteger.ZERO;
-        BigInteger received = BigInteger.ZERO;
+        Exact given = Exact.ZERO;
+        Exact received = Exact.ZERO;
         for (Link link : links) {
             given = given.add(link.counters().given());
             received = received.add(link.counters().received());

@@ -1,6 +1,5 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.security.SecureRandom;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.SlotMap;
@@ -12,8 +11,6 @@ import org.payledger.ledger.shard.AccountRow;
  * weights are new in each pass, so an alteration cannot be chosen to cancel out.
  */
 final class Sketch implements Figure.Sink {
-    private static final int WIDEST_BITS = 120;
-
     private final long seed = new SecureRandom().nextLong();
     private final WideSums bySlot = new WideSums(SlotMap.SLOTS);
 
@@ -25,14 +22,7 @@ final class Sketch implements Figure.Sink {
     void subtract(int slot, String account, AccountRow row) {
         long hash = hash(account, row.currency());
         for (Figure figure : Figure.ALL) {
-            BigInteger value = figure.in(row);
-            if (value.bitLength() < Long.SIZE) {
-                bySlot.addProduct(slot, -weight(hash, figure), value.longValue());
-            } else {
-                // No journal is long enough to reach the widest values, whose high bits the sum would lose.
-                BigInteger counted = value.bitLength() > WIDEST_BITS ? BigInteger.valueOf(seed) : value;
-                bySlot.add(slot, counted.multiply(BigInteger.valueOf(-weight(hash, figure))));
-            }
+            bySlot.addProduct(slot, -weight(hash, figure), figure.in(row));
         }
     }
 

@@ -1,10 +1,10 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.shard.AccountRow;
 
 /** The exact sums that a stretch of the journal adds to each account that it touches. */
@@ -71,7 +71,7 @@ final class Tallies implements Figure.Sink {
             return "is in " + after.currency() + ", but its entries are in " + tally.currency;
         }
         for (Figure figure : Figure.ALL) {
-            BigInteger expected = before == null ? BigInteger.ZERO : figure.in(before);
+            Exact expected = before == null ? Exact.ZERO : figure.in(before);
             if (tally != null) expected = expected.add(tally.sums.get(figure.ordinal()));
             if (!expected.equals(figure.in(after))) {
                 return "has stored " + figure.words() + " of " + figure.in(after) + ", but its entries give "

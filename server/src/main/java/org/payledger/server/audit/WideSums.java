@@ -1,6 +1,6 @@
 package org.payledger.server.audit;
 
-import java.math.BigInteger;
+import org.payledger.ledger.codec.Exact;
 
 /** An array of 128-bit sums, which cost no allocation to add to. */
 final class WideSums {
@@ -15,19 +15,18 @@ final class WideSums {
     }
 
     /** Keeps the low 128 bits. */
-    void add(int index, BigInteger value) {
-        add(index, value.shiftRight(Long.SIZE).longValue(), value.longValue());
+    void addProduct(int index, long one, Exact other) {
+        addProduct(index, one, other.low());
+        // The low half was taken as signed.
+        add(index, one * (other.high() + (other.low() >>> 63)), 0);
     }
 
     boolean isZero(int index) {
         return halves[2 * index] == 0 && halves[2 * index + 1] == 0;
     }
 
-    BigInteger get(int index) {
-        long high = halves[2 * index];
-        long low = halves[2 * index + 1];
-        if (high == low >> 63) return BigInteger.valueOf(low);
-        return BigInteger.valueOf(low < 0 ? high + 1 : high).shiftLeft(Long.SIZE).add(BigInteger.valueOf(low));
+    Exact get(int index) {
+        return new Exact(halves[2 * index], halves[2 * index + 1]);
     }
 
     private void add(int index, long high, long low) {

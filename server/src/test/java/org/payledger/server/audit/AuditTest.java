@@ -1,13 +1,11 @@
 package org.payledger.server.audit;
 
-import static java.math.BigInteger.ONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -51,6 +50,7 @@ import org.payledger.storage.StoreView;
 class AuditTest {
     private static final int CUSTOMERS = 12;
     private static final int ROUNDS = Integer.getInteger("audit.rounds", 200);
+    private static final Exact ONE = Exact.valueOf(1);
     private static final Metadata NONE = Metadata.NONE;
 
     private final Random random = new Random(1);
@@ -199,7 +199,7 @@ class AuditTest {
             assertThat(watch.allFindings()).isEmpty();
         }
         assertThat(verify()).isEmpty();
-        alterRow(1, homeOf("c0"), "c0", sums -> new Sums(sums.credits().subtract(ONE.shiftLeft(64)), sums.debits(),
+        alterRow(1, homeOf("c0"), "c0", sums -> new Sums(sums.credits().subtract(new Exact(1, 0)), sums.debits(),
                 sums.reserved(), sums.released()), counters -> counters);
         assertThat(verify()).containsExactly("1 BALANCE account c0");
     }
@@ -253,7 +253,7 @@ class AuditTest {
             Store store = rig.nodes.get(1).stores.get(homeOf("c8"));
             List<byte[]> mark = new ArrayList<>();
             store.scan(Table.MARKS, "c8".getBytes(UTF_8), (key, _) -> !mark.add(key));
-            store.put(Table.MARKS, mark.getFirst(), Codec.of(BigInteger.class).encode(ONE));
+            store.put(Table.MARKS, mark.getFirst(), Codec.of(Exact.class).encode(ONE));
         }
         assertThat(verify()).containsExactly("1 BALANCE account c8");
     }
@@ -290,7 +290,7 @@ class AuditTest {
     void rightsFromNowhereAreFound() {
         int away = submit(payment(IntStream.range(0, CUSTOMERS).mapToObj(i -> "c" + i)
                 .filter(customer -> homeOf(customer) != homeOf("m")).findFirst().orElseThrow())).shard();
-        alterRow(1, away, "m", sums -> sums, counters -> counters.receive(BigInteger.valueOf(1_000_000)));
+        alterRow(1, away, "m", sums -> sums, counters -> counters.receive(Exact.valueOf(1_000_000)));
         alterRow(0, homeOf("c4"), "c4", sums -> sums, counters -> counters.receive(ONE));
         assertThat(verify()).containsExactlyInAnyOrder("1 RIGHTS account m", "0 RIGHTS account c4");
     }

@@ -1,0 +1,77 @@
+package org.payledger.ledger.codec;
+
+import java.math.BigInteger;
+
+/**
+ * A signed integer of 128 bits, for sums of amounts. A journal has fewer than 2^48 records and an amount is below 2^63,
+ * so no sum comes near the limit; one that passed it would throw, not wrap. Unlike a {@link BigInteger}, an intermediate
+ * result costs no allocation once compiled.
+ */
+public record Exact(long high, long low) implements Comparable<Exact> {
+    public static final Exact ZERO = new Exact(0, 0);
+    static final int BITS = 2 * Long.SIZE;
+
+    public static Exact valueOf(long value) {
+        return new Exact(value >> 63, value);
+    }
+
+    /** @throws ArithmeticException if it does not fit */
+    public static Exact valueOf(BigInteger value) {
+        return new Exact(value.shiftRight(Long.SIZE).longValueExact(), value.longValue());
+    }
+
+    public Exact add(Exact other) {
+        long sum = low + other.low;
+        long carry = ((low & other.low) | ((low | other.low) & ~sum)) >>> 63;
+        return new Exact(Math.addExact(Math.addExact(high, other.high), carry), sum);
+    }
+
+    public Exact subtract(Exact other) {
+        long difference = low - other.low;
+        long borrow = ((~low & other.low) | ((~low | other.low) & difference)) >>> 63;
+        return new Exact(Math.subtractExact(Math.subtractExact(high, other.high), borrow), difference);
+    }
+
+    public Exact negate() {
+        return ZERO.subtract(this);
+    }
+
+    public Exact min(Exact other) {
+        return compareTo(other) <= 0 ? this : other;
+    }
+
+    public Exact max(Exact other) {
+        return compareTo(other) >= 0 ? this : other;
+    }
+
+    public int signum() {
+        return high < 0 ? -1 : (high | low) == 0 ? 0 : 1;
+    }
+
+    public boolean fitsLong() {
+        return high == low >> 63;
+    }
+
+    /** @throws ArithmeticException if it does not fit */
+    public long longValueExact() {
+        if (!fitsLong()) throw new ArithmeticException(this + " does not fit in a long");
+        return low;
+    }
+
+    public BigInteger toBigInteger() {
+        if (fitsLong()) return BigInteger.valueOf(low);
+        // The low half counts as signed here, so a negative one borrows from the high half.
+        return BigInteger.valueOf(high).add(BigInteger.valueOf(low >>> 63)).shiftLeft(Long.SIZE)
+                .add(BigInteger.valueOf(low));
+    }
+
+    @Override
+    public int compareTo(Exact other) {
+        return high != other.high ? Long.compare(high, other.high) : Long.compareUnsigned(low, other.low);
+    }
+
+    @Override
+    public String toString() {
+        return toBigInteger().toString();
+    }
+}
