@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -32,9 +34,11 @@ import org.payledger.client.model.NewRefund;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Each release leaves an archive of a killed node's directory, with a checkpoint and a log after it, and of a backup.
@@ -45,8 +49,18 @@ import org.payledger.tools.cluster.TestCluster;
 class EarlierReleasesTest {
     private static final Path ARCHIVES = Path.of("src/test/releases");
     private static final int CUSTOMERS = 4;
+    /** Every optional setting that names no address or path. */
+    private static final String SETTINGS = """
+            {"allow_plain_text": false, "peer_overrides": {},
+             "healing": {"quick_seconds": 10, "thorough_seconds": 300, "backfill_seconds": 86400, "readers": 8},
+             "stripe": {"webhook_secrets": ["whsec_0123456789abcdef"], "test_mode": true},
+             "tuning": {"store_memory_mb": 64, "http_threads": 1, "peer_threads": 1, "election_timeout_ms": 200,
+               "checkpoint_log_mb": 128, "rebuild_after_seconds": 600, "stop_delay_seconds": 0, "gather_micros": 3000}}
+            """;
 
-    private record Expected(List<Balance> balances, List<Payment> payments) {}
+    /** The first archive has only balances and payments. */
+    private record Expected(List<Balance> balances, List<Payment> payments, @Nullable Recital recital,
+            @Nullable String apiKey) {}
 
     @TempDir
     Path root;
@@ -70,7 +84,8 @@ class EarlierReleasesTest {
             cluster.directory(0).editConfig(
                     json -> json.put("http_listen", "127.0.0.1:" + port).put("peer_listen", "127.0.0.1:" + (port + 1)));
             cluster.start(0);
-            assertHolds(LedgerClient.builder(List.of(URI.create("http://127.0.0.1:" + port)), cluster.apiKey())
+            assertHolds(LedgerClient.builder(List.of(URI.create("http://127.0.0.1:" + port)),
+                    Objects.requireNonNullElse(expected.apiKey(), cluster.apiKey()))
                     .timeout(Duration.ofMinutes(1)).build(), expected);
         } finally {
             cluster.destroy();
@@ -97,6 +112,7 @@ class EarlierReleasesTest {
             assertThat(ledger.pay("key-" + i, payment(i)).join()).isInstanceOfSatisfying(Outcome.Applied.class,
                     retry -> assertThat(retry.replayed()).isTrue());
         }
+        if (expected.recital() != null) expected.recital().assertRepeatedBy(ledger);
         ledger.pay("new", payment(0)).join().orThrow();
     }
 
@@ -107,6 +123,8 @@ class EarlierReleasesTest {
         Path dir = root.resolve("cluster");
         assertThat(TestCluster.command("init", "--dir", dir.toString(), "--shards", "2", "--retention", "forever",
                 "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
+        new NodeDirectory(dir.resolve("node-0"))
+                .editConfig(json -> json.setAll((ObjectNode) Json.MAPPER.readTree(SETTINGS)));
         try (TestCluster cluster = TestCluster.start(dir)) {
             LedgerClient ledger = cluster.client().build();
             ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
@@ -114,13 +132,22 @@ class EarlierReleasesTest {
                 ledger.createAccount(NewAccount.customer("customer-" + i, "USD", 1_000_000)).join().orThrow();
             }
             List<String> ids = new ArrayList<>(trade(ledger, 0, 100));
+            Recital recital = new Recital();
+            recital.perform(ledger, "stored-");
             cluster.nodes().stop(0);
             cluster.nodes().startAll();
             ids.addAll(trade(ledger, 100, 120));
+            recital.perform(ledger, "logged-");
+            cluster.run("cluster", "shards", "3");
+            recital.perform(ledger, "moved-");
+            String apiKey = ledger.createApiKey("shop", "read-write").secret();
+            // For the last hold to expire.
+            Thread.sleep(3_000);
+            recital.finish(ledger);
             cluster.run("backup", "--to", root.resolve("backups").toString());
             Json.MAPPER.writeValue(root.resolve("expected.json"),
                     new Expected(ledger.balances(ledger.snapshot().asOf()).stream().toList(),
-                            ids.stream().map(id -> ledger.payment(id).orElseThrow()).toList()));
+                            ids.stream().map(id -> ledger.payment(id).orElseThrow()).toList(), recital, apiKey));
             cluster.nodes().kill(0);
             Files.delete(cluster.nodes().log(0));
             Files.deleteIfExists(cluster.nodes().directory(0).pid());
