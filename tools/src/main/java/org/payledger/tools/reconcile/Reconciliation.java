@@ -19,9 +19,9 @@ import org.payledger.tools.reconcile.Clue.Row;
 
 /** One run: reads the report and the feed for the period, and then judges each payment that either mentions. */
 final class Reconciliation {
-    private static final int MAX_LOADED_CLUES = 400_000;
+    private static final int MAX_LOADED_CLUES = 150_000;
     private static final int LOOK_UPS = 128;
-    private static final int KEY_LOOK_UPS = 4_096;
+    private static final int KEY_LOOK_UPS = 8_192;
     private static final int FEED_READERS = 8;
     /** Partitions are cut by time into about this many slices in all, so that a few shards still fill the readers. */
     private static final int SLICES = 64;

@@ -26,7 +26,8 @@ import org.payledger.ledger.model.Hashes;
  * many to load is hashed again. Any thread may add.
  */
 final class Spill implements AutoCloseable {
-    private static final int FILES = 128;
+    private static final int FILES = 256;
+    private static final int READERS = 3;
     private static final int MAX_DEPTH = 3;
     private static final Codec<Clue> CODEC = Codec.of(Clue.class);
 
@@ -58,7 +59,7 @@ final class Spill implements AutoCloseable {
     private final int maxLoaded;
     private final int depth;
 
-    /** {@code maxLoaded} is the most clues to hold in memory at once. */
+    /** {@code maxLoaded} is the most clues that each of a few threads holds in memory at once. */
     Spill(int maxLoaded) throws IOException {
         this(maxLoaded, 0);
     }
@@ -80,9 +81,15 @@ final class Spill implements AutoCloseable {
         }
     }
 
-    /** Passes on all the clues of each payment in turn. Call it once, after the last {@link #add}. */
-    void forEachPayment(Consumer<List<Clue>> consumer) throws IOException {
-        for (Bucket bucket : buckets) {
+    /** Passes on all the clues of each payment, from several threads. Call it once, after the last {@link #add}. */
+    void forEachPayment(Consumer<List<Clue>> consumer) {
+        var readers = new Workers(depth == 0 ? READERS : 1);
+        buckets.forEach(bucket -> readers.run(() -> group(bucket, consumer)));
+        readers.awaitAll();
+    }
+
+    private void group(Bucket bucket, Consumer<List<Clue>> consumer) {
+        try {
             if (bucket.count > maxLoaded && depth < MAX_DEPTH) {
                 try (var finer = new Spill(maxLoaded, depth + 1)) {
                     bucket.drain(finer::add);
@@ -93,6 +100,8 @@ final class Spill implements AutoCloseable {
                 bucket.drain(clue -> payments.computeIfAbsent(clue.payment(), _ -> new ArrayList<>(3)).add(clue));
                 payments.values().forEach(consumer);
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -3,14 +3,14 @@ package org.payledger.tools.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 
 class SpillTest {
     @Test
     void groupsByPaymentEvenWhenFilesMustBeSplitAgain() throws IOException {
-        var groups = new ArrayList<List<Clue>>();
+        var groups = new ConcurrentLinkedQueue<List<Clue>>();
         try (var spill = new Spill(80)) {
             for (int i = 0; i < 6_000; i++) {
                 spill.add(new Clue.Made("pay_" + i % 2_000, i, "USD", i));
