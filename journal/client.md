@@ -34,8 +34,27 @@ had met the stopped node before timing began. The machine was shared, so trust t
 | In turn, with a rest (92a2689) | 29,200, 27,600, 34,200 | 3,102, 3,078, 3,116 ms |
 | Least busy, with probes | 45,600, 33,200, 67,600 | 251, 302, 203 ms |
 
-Writes that are already on their way to a node when it stalls still wait for the attempt timeout. Sending a second copy
-early would be safe, because of the key, and is not built.
+## Requests already on their way to a stalled node
+
+In 0.1.0 they waited out the attempt's 4 s. The key makes a second copy safe, so the question is when to send one.
+
+| Option | Why not |
+|---|---|
+| A shorter attempt timeout | It throws away the good answers of a batch that waits for one stalled shard, and a slow cluster would never finish anything |
+| A copy of whatever is unanswered after 250 ms | Under overload everything is, so the load doubles just when it must not |
+| Ask the node's `/health` first | One more round trip, and one more timeout to choose |
+| **A copy when the node has answered nothing at all for 250 ms** | Chosen. An overloaded node keeps answering, if only with 429 |
+
+Only the last was built. The first attempt is not cancelled, so a wrong guess costs one replay. A new JVM can spend
+250 ms on its first connection, and a command would then report its own payment as replayed; so the limit is 1 s until
+some node has answered. A 401 for one copy is no refusal while the other may have been applied.
+
+## Creating an API key
+
+A retry used to leave a second key whose secret nobody had. An idempotency key would have needed the secret to be stored,
+or derived from the caller's own key, which would let a revoked admin compute it. So the client draws the secret and sends
+it. That opened another hole: a copy of the request that lay in a paused node could bring back a key revoked meanwhile. The
+latest 1,000 revoked hashes are therefore kept, and refused.
 
 ## Importing accounts
 

@@ -608,6 +608,12 @@ paths:
               properties:
                 name: {type: string, minLength: 1, maxLength: 100}
                 role: {$ref: '#/components/schemas/Role'}
+                secret:
+                  type: string
+                  pattern: '^plk_[0-9a-fA-F]{48}$'
+                  description: >-
+                    Draw it from a secure random source. With it, sending the request again returns the same key;
+                    without it, each attempt makes another. Another key's secret, or a revoked one, is `api_key_exists`.
       responses:
         '201':
           description: The key. Only this answer holds its secret.
@@ -1171,4 +1177,5 @@ components:
                  currency_mismatch, wrong_account_kind, idempotency_key_expired,
                  idempotency_key_reused, account_exists, already_reversed, not_reversible, refund_exceeds_payment,
                  refund_exists, too_many_refunds, hold_ended, capture_exceeds_hold, last_admin_key, too_many_api_keys,
+                 api_key_exists,
                  overloaded, unavailable]

@@ -108,7 +108,7 @@ final class Batcher {
         }
         out.writeBytes("]}".getBytes(UTF_8));
         byte[] body = out.toByteArray();
-        transport.attempt("POST", path, credentials.apply(body), body, failedAttempts).thenAccept(reply -> {
+        transport.attempt("POST", path, credentials.apply(body), body, failedAttempts, true).thenAccept(reply -> {
             synchronized (this) {
                 freeConnections++;
             }

@@ -51,7 +51,10 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** How long a node may stay silent before another is tried. The default is 4 seconds; retries get up to 4x. */
+    /**
+     * How long one attempt may take. The default is 4 seconds; retries get up to 4x. If a node answers nothing for a
+     * sixteenth of this, and for at least 250 ms, its reads and writes are sent to another node too.
+     */
     public ClientBuilder attemptTimeout(Duration attemptTimeout) {
         this.attemptTimeout = positive(attemptTimeout);
         return this;

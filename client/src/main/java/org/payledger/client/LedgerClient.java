@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.net.URI;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +52,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class LedgerClient {
     private static final int PAGE_SIZE = 1_000;
+    private static final int API_KEY_BYTES = 24;
 
     private record Write(String path, @Nullable String key, Object body) {}
 
@@ -231,9 +234,12 @@ public final class LedgerClient {
         return page(get("/v1/api_keys"), ApiKey.class).data();
     }
 
-    /** Creates a key. If an answer is lost, the retry leaves a second key whose secret nobody has. */
+    /** Creates a key. Its secret is drawn here, so that a retry makes no second one. */
     public ApiKey createApiKey(String name, String role) {
-        return as(ApiKey.class).apply(post("/v1/api_keys", Map.of("name", name, "role", role)));
+        byte[] secret = new byte[API_KEY_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return as(ApiKey.class).apply(post("/v1/api_keys",
+                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret))));
     }
 
     public void revokeApiKey(String id) {
@@ -296,7 +302,7 @@ public final class LedgerClient {
     }
 
     private void attempt(Call<JsonNode> call, String method, String path, byte[] body) {
-        transport.attempt(method, path, bearer, body, call.failedAttempts())
+        transport.attempt(method, path, bearer, body, call.failedAttempts(), method.equals("GET"))
                 .thenAccept(reply -> call.settle(reply, () -> attempt(call, method, path, body)));
     }
 

@@ -15,6 +15,10 @@ record Reply(int status, JsonNode body, boolean replayed, Duration retryAfter) {
                 Duration.ZERO);
     }
 
+    boolean answered() {
+        return status != 0;
+    }
+
     boolean succeeded() {
         return status / 100 == 2;
     }

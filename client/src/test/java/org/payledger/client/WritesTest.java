@@ -116,6 +116,40 @@ class WritesTest {
 
     @Test
     @Timeout(30)
+    void aWriteThatANodeStallsOnIsSentToAnotherBeforeItsAttemptEnds() throws IOException {
+        AtomicInteger attempts = new AtomicInteger();
+        FakeNode.Script stallsOnce = (asked, exchange) -> {
+            if (attempts.incrementAndGet() == 2) new CountDownLatch(1).await();
+            sendResults(exchange, asked, FakeNode::applied);
+        };
+        try (FakeNode one = new FakeNode(stallsOnce); FakeNode other = new FakeNode(stallsOnce)) {
+            LedgerClient client = client(one, other).attemptTimeout(Duration.ofSeconds(10)).connections(1).build();
+            client.transfer("first", TRANSFER).join().orThrow();
+            LedgerClient hurried = client.withTimeout(Duration.ofSeconds(9));
+            for (int i = 0; i < 5; i++)
+                hurried.transfer("k" + i, TRANSFER).join().orThrow();
+            assertThat(
+                    Stream.of(one, other).map(node -> node.asked.stream().flatMap(it -> it.keys().stream()).toList()))
+                    .containsExactlyInAnyOrder(List.of("k0"), List.of("first", "k0", "k1", "k2", "k3", "k4"));
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void badCredentialsForACopyDoNotRefuseAWriteThatASilentNodeHas() throws IOException {
+        AtomicInteger attempts = new AtomicInteger();
+        FakeNode.Script stallsThenRejects = (asked, exchange) -> {
+            if (attempts.incrementAndGet() == 1) new CountDownLatch(1).await();
+            send(exchange, 401, problem(401, "unauthorized"));
+        };
+        try (FakeNode one = new FakeNode(stallsThenRejects); FakeNode other = new FakeNode(stallsThenRejects)) {
+            assertThat(client(one, other).build().transfer("k", TRANSFER).join())
+                    .isEqualTo(new Outcome.Unknown<>(new Problem(401, "unauthorized", "")));
+        }
+    }
+
+    @Test
+    @Timeout(30)
     void returnsToANodeOnceItIsHealthy() throws IOException {
         AtomicBoolean healthy = new AtomicBoolean();
         try (FakeNode flaky = new FakeNode((asked, exchange) -> {

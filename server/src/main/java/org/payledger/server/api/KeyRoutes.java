@@ -39,15 +39,16 @@ final class KeyRoutes {
     }
 
     private CompletableFuture<Response> create(Request request) {
-        Fields body = request.fields("name", "role");
+        Fields body = request.fields("name", "role", "secret");
         String name = Syntax.text(body, "name", 1, NAME_CHARACTERS);
         String role = body.string("role");
         Permission permission = ROLES.entrySet().stream().filter(entry -> entry.getValue().equals(role)).findAny()
                 .orElseThrow(() -> body.invalid("role", "must be read-only, read-write or admin")).getKey();
-        String secret = Secrets.newApiKey();
+        String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
+        if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
         ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
         return keys.add(request.gateway(), key).thenApply(
-                _ -> Response.json(201, json -> write(json, key, secret)).withHeader("Cache-Control", "no-store"));
+                kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
     }
 
     private static void write(JsonGenerator json, ApiKey key, @Nullable String secret) {

@@ -11,6 +11,11 @@ import org.payledger.server.http.Permission;
 public record ApiKey(String hash, String name, Permission permission, long created) {
     private static final int ID_DIGITS = 16;
 
+    /** Whether the two differ at most in when they were created. */
+    boolean isSameAs(ApiKey other) {
+        return hash.equals(other.hash) && name.equals(other.name) && permission == other.permission;
+    }
+
     public String id() {
         return "key_" + hash.substring(0, ID_DIGITS);
     }

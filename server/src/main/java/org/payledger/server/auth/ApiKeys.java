@@ -82,8 +82,10 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         return caller.register(REGISTER).thenApply(register -> KeyTable.of(register).live(root));
     }
 
-    public CompletableFuture<?> add(Gateway caller, ApiKey key) {
-        return change(caller, table -> table.with(key));
+    /** Completes with the key as it is kept, which an earlier attempt may have created. */
+    public CompletableFuture<ApiKey> add(Gateway caller, ApiKey key) {
+        return change(caller, table -> table.with(key, root)).thenApply(
+                written -> KeyTable.of(written).created().stream().filter(key::isSameAs).findAny().orElseThrow());
     }
 
     public CompletableFuture<ApiKey> revoke(Gateway caller, String id) {

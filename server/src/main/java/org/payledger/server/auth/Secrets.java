@@ -18,8 +18,9 @@ public final class Secrets {
         return API_KEY_PREFIX + HexFormat.of().formatHex(random(API_KEY_BYTES));
     }
 
-    static boolean looksLikeApiKey(String text) {
-        return text.startsWith(API_KEY_PREFIX) && text.length() == API_KEY_PREFIX.length() + 2 * API_KEY_BYTES;
+    public static boolean looksLikeApiKey(String text) {
+        return text.startsWith(API_KEY_PREFIX) && text.length() == API_KEY_PREFIX.length() + 2 * API_KEY_BYTES
+                && text.chars().skip(API_KEY_PREFIX.length()).allMatch(HexFormat::isHexDigit);
     }
 
     public static String newPeerSecret() {

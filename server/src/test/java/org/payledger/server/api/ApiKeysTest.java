@@ -36,6 +36,27 @@ class ApiKeysTest {
     }
 
     @Test
+    void aRequestThatBringsItsSecretMakesOneKeyHoweverOftenItIsSent() {
+        try (TestNode node = new TestNode(ledger, here)) {
+            String secret = Secrets.newApiKey();
+            String request = "{'name':'shop','role':'read-only','secret':'" + secret + "'}";
+            Answer first = node.post("/v1/api_keys", request);
+            assertThat(node.post("/v1/api_keys", request).json()).isEqualTo(first.json());
+            assertThat(node.get("/v1/api_keys").json().path("data")).hasSize(2);
+            assertThat(status(node, secret)).isEqualTo(200);
+            assertThat(node.post("/v1/api_keys", request.replace(secret, "plk_short")).status()).isEqualTo(400);
+            assertThat(node.post("/v1/api_keys", request.replace("read-only", "admin")).text("code"))
+                    .isEqualTo("api_key_exists");
+            assertThat(node.post("/v1/api_keys", request.replace(secret, TestNode.ROOT_KEY)).text("code"))
+                    .isEqualTo("api_key_exists");
+
+            node.call("DELETE", "/v1/api_keys/" + first.text("id"), "", bearer(TestNode.ROOT_KEY));
+            assertThat(node.post("/v1/api_keys", request).text("code")).isEqualTo("api_key_exists");
+            assertThat(status(node, secret)).isEqualTo(401);
+        }
+    }
+
+    @Test
     void eachRoleGrantsItsOwnRoutesAndNoMore() {
         try (TestNode node = new TestNode(ledger, here)) {
             String reader = create(node, "read-only").text("secret");

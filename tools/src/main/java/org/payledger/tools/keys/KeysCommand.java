@@ -3,7 +3,6 @@ package org.payledger.tools.keys;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.Output;
 import picocli.CommandLine.Command;
@@ -21,7 +20,7 @@ public final class KeysCommand {
     void create(@Parameters(paramLabel = "NAME", description = "Who or what will hold it.") String name,
             @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read-only, read-write or admin.") String role,
             @Mixin ClusterOptions cluster, @Mixin Output output) {
-        output.fields(cluster.client().post(PATH, Map.of("name", name, "role", role)));
+        output.fields(cluster.client().createApiKey(name, role));
     }
 
     @Command(description = "List the keys that work.")
