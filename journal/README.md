@@ -7,6 +7,7 @@ One file for each design decision: the problem, the options with their numbers, 
 |---|---|
 | [The existing project](existing-project.md) | Its limit is a hot row's lock, held through the commit |
 | [Key placement](key-placement.md) | A claim on the key's shard, then one commit on the payer's |
+| [A key's age](key-age.md) | Only time that a leader's monotonic clock saw pass counts |
 | [Sub-accounts](sub-accounts.md) | Entries never cross shards; spending rights do |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
 | [Consensus library](consensus-library.md) | SOFAJRaft, with our own log and transport |

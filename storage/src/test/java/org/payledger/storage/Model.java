@@ -39,7 +39,7 @@ public final class Model {
         for (int step = 0; step < steps; step++) {
             Table table = TABLES.get(random.nextInt(TABLES.size()));
             byte[] key = key(random);
-            if (step % 16 == 0) store.advance(1, 0);
+            if (step % 16 == 0) store.advance(1, 0, Long.MAX_VALUE);
             if (step % 7 == 0) store.prefetch(table, List.of(key, new byte[0], key));
             switch (random.nextInt(10)) {
                 case 0, 1, 2, 3 -> {

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
-import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -90,21 +89,20 @@ public final class Janitor {
 
     private CompletableFuture<byte[]> deliverParked(byte[] cursor) {
         return calls.read(shard, new Query.ParkedKeys(cursor)).thenCompose(reply -> {
-            Reply.Parcels page = (Reply.Parcels) reply;
-            return Futures.all(page.parcels(), parcel -> deliver((Parcel.OfParked) parcel))
-                    .handle((_, _) -> page.cursor());
+            Reply.Waiting page = (Reply.Waiting) reply;
+            return Futures.all(page.keys(), this::deliver).handle((_, _) -> page.cursor());
         });
     }
 
-    private CompletableFuture<List<Reply>> deliver(Parcel.OfParked parcel) {
-        Parked parked = parcel.parked();
-        long age = calls.clock() - parked.since();
+    private CompletableFuture<List<Reply>> deliver(Reply.Waiting.Key key) {
+        Parked parked = key.parked();
+        long age = key.waitedMicros();
         return Futures.all(age < SETTLE_MICROS ? List.of() : parked.facts(),
                 fact -> gateway.notifyByKey(parked.key(), fact).thenCompose(delivery -> {
                     boolean waiting = delivery == Delivery.PARKED;
                     return waiting && age <= gateway.rules.windowMicros()
                             ? completedFuture(Reply.OK)
-                            : calls.write(shard, new Command.Unpark(parcel.key(), List.of(fact), waiting));
+                            : calls.write(shard, new Command.Unpark(key.hash(), List.of(fact), waiting));
                 }));
     }
 

@@ -16,4 +16,8 @@ public sealed interface Parcel {
     /** An account's home. Its links include one to the old home, which keeps its entries. */
     @Tag(3)
     record OfHome(String id, AccountKind kind, String currency, Home home, List<Link> links) implements Parcel {}
+
+    /** The time that the source has not seen pass, by which its claims are younger than they look. */
+    @Tag(4)
+    record OfGaps(List<Gap> gaps) implements Parcel {}
 }

@@ -5,6 +5,7 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Register;
@@ -119,4 +120,10 @@ public sealed interface Reply {
     /** Ask again with this cursor. */
     @Tag(28)
     record More(byte[] cursor) implements Reply {}
+
+    @Tag(50)
+    record Waiting(List<Key> keys, byte[] cursor) implements Reply {
+        /** @param waitedMicros leaves out any jump of the clock */
+        public record Key(KeyHash hash, Parked parked, long waitedMicros) {}
+    }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
@@ -61,12 +60,9 @@ final class EarlyFacts {
     }
 
     Reply sweep(byte[] cursor) {
-        return parcels(rows.page(cursor, _ -> true, KEYS_PER_SWEEP));
-    }
-
-    static Reply.Parcels parcels(Rows.Page<Parked> page) {
-        return new Reply.Parcels(page.map(row -> new Parcel.OfParked(RowKeys.keyOf(row.key()), row.value())),
-                page.next());
+        Rows.Page<Parked> page = rows.page(cursor, _ -> true, KEYS_PER_SWEEP);
+        return new Reply.Waiting(page.map(row -> new Reply.Waiting.Key(RowKeys.keyOf(row.key()), row.value(),
+                header.ageing.leastSince(row.value().since(), header.clock))), page.next());
     }
 
     static List<Fact> union(List<Fact> first, List<Fact> second) {

@@ -12,6 +12,7 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
@@ -19,10 +20,14 @@ import org.payledger.ledger.store.Table;
 
 /** A shard's clock and running figures. */
 public final class Header {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
+    private static final Codec<Ageing.Stored> AGEING = Codec.of(Ageing.Stored.class);
 
-    /** The header as it is stored, after one byte that gives the version of all of the shard's rows. */
+    /**
+     * The header as it is stored, after one byte that gives the version of all of the shard's rows. From version 2,
+     * {@link Ageing.Stored} follows it.
+     */
     public record Stored(long clock, byte[] chain, long sealPosition, long sealTime, long overduePosition,
             long parkedKeys, List<Long> openAnomalies, List<Total> totals) {}
 
@@ -33,13 +38,15 @@ public final class Header {
     long overduePosition;
     long parkedKeys;
     final List<Long> openAnomalies;
+    final Ageing ageing;
 
     private final Map<String, Exact> totals = new TreeMap<>();
     private final Store store;
 
-    Header(Store store) {
+    Header(Store store, LedgerRules rules) {
         this.store = store;
         Stored stored = read(store);
+        ageing = new Ageing(rules, readAgeing(store));
         clock = stored.clock;
         chain = stored.chain;
         sealPosition = stored.sealPosition;
@@ -58,10 +65,20 @@ public final class Header {
         }
         Decoder in = new Decoder(bytes);
         int format = in.readByte();
-        if (format != FORMAT) {
-            throw new MalformedException("the shard's data has format " + format + "; this release reads " + FORMAT);
+        if (format < 1 || format > FORMAT) {
+            throw new MalformedException(
+                    "the shard's data has format " + format + "; this release reads 1 to " + FORMAT);
         }
         return CODEC.read(in);
+    }
+
+    private static Ageing.Stored readAgeing(StoreReader store) {
+        byte[] bytes = store.get(Table.REGISTERS, RowKeys.HEADER);
+        if (bytes == null) return Ageing.Stored.NONE;
+        Decoder in = new Decoder(bytes);
+        if (in.readByte() == 1) return Ageing.Stored.NONE;
+        CODEC.read(in);
+        return AGEING.read(in);
     }
 
     void addToTotal(String currency, Exact change) {
@@ -80,6 +97,7 @@ public final class Header {
         out.writeByte(FORMAT);
         CODEC.write(out, new Stored(clock, chain, sealPosition, sealTime, overduePosition, parkedKeys, openAnomalies,
                 totals()));
+        AGEING.write(out, ageing.stored());
         store.put(Table.REGISTERS, RowKeys.HEADER, out.take());
     }
 }

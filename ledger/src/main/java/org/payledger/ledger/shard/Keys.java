@@ -28,11 +28,13 @@ final class Keys {
     }
 
     long horizon() {
-        return header.clock - rules.keyLifeMicros();
+        return header.ageing.horizon(header.clock);
     }
 
+    /** Downtime counts here, since the shard that has the claim may have been ageing it meanwhile. */
     boolean pastWindow(long claimTime) {
-        return header.clock - claimTime > rules.windowMicros();
+        return header.clock - claimTime > rules.windowMicros()
+                && header.ageing.mostSince(claimTime, header.clock) > rules.windowMicros();
     }
 
     @Nullable

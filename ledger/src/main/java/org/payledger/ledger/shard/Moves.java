@@ -84,8 +84,14 @@ final class Moves {
 
     Reply claims(Move move, byte[] cursor) {
         Rows.Page<Claim> page = page(keys.claims, move, cursor);
-        return new Reply.Parcels(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value())),
-                page.next());
+        List<Parcel> parcels = new ArrayList<>();
+        if (cursor.length == 0) parcels.add(new Parcel.OfGaps(header.ageing.bequest(header.clock)));
+        for (Rows.Row<Claim> row : page.rows()) {
+            if (!keys.forgotten(row.value().time())) {
+                parcels.add(new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value()));
+            }
+        }
+        return new Reply.Parcels(parcels, page.next());
     }
 
     Reply pack(Move move, byte[] cursor) {
@@ -123,6 +129,7 @@ final class Moves {
                 }
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.park(RowKeys.key(key), parked);
                 case Parcel.OfHome home -> promote(home);
+                case Parcel.OfGaps gaps -> header.ageing.inherit(gaps.gaps(), header.clock);
             }
         }
         return Reply.OK;

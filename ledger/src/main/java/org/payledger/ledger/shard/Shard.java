@@ -40,6 +40,7 @@ public final class Shard {
     private record Cut(long time, Runnable action) {}
 
     private final Store store;
+    private final long keyLifeMicros;
     private final Header header;
     private final Territory territory;
     private final Journal journal;
@@ -65,7 +66,8 @@ public final class Shard {
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store store) {
         this.store = store;
-        header = new Header(store);
+        header = new Header(store, rules);
+        keyLifeMicros = rules.keyLifeMicros();
         territory = new Territory(number, genesis, store);
         journal = new Journal(number, store, header);
         book = new AccountBook(store, header, territory);
@@ -85,9 +87,16 @@ public final class Shard {
         lookahead = new Lookahead(store);
     }
 
-    /** Starts a log entry. The clock moves forward even if the leader's has gone back. */
-    public void begin(long leaderClockMicros) {
-        advanceTo(Math.max(header.clock + 1, leaderClockMicros));
+    /**
+     * Starts a log entry. The clock moves forward even if the leader's has gone back.
+     *
+     * @param stopwatch null in an entry of release 0.1.0, which is applied by that release's rules
+     */
+    public void begin(long leaderClockMicros, @Nullable Stopwatch stopwatch) {
+        long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), leaderClockMicros);
+        leaveFor(time);
+        header.ageing.enter(stopwatch, header.clock, time);
+        arriveAt(time);
     }
 
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
@@ -100,7 +109,11 @@ public final class Shard {
         resends.begin(deliveryId);
         Decoder in = new Decoder(frame);
         long stamp = Frames.open(in);
-        if (stamp >= header.clock) advanceTo(stamp + 1);
+        if (stamp >= header.clock) {
+            leaveFor(stamp + 1);
+            header.ageing.follow(header.clock, stamp + 1);
+            arriveAt(stamp + 1);
+        }
         if (reply) Frames.start(replies);
         while (in.hasMore()) {
             for (Command command : lookahead.next(in)) {
@@ -150,7 +163,7 @@ public final class Shard {
         return true;
     }
 
-    private void advanceTo(long time) {
+    private void leaveFor(long time) {
         // Saving here too keeps the stored totals, and so each seal, the same on replicas that make no cut.
         book.save();
         journal.endRun();
@@ -159,8 +172,11 @@ public final class Shard {
             cut.action.run();
             cut = null;
         }
+    }
+
+    private void arriveAt(long time) {
         header.clock = time;
-        store.advance(time, Math.max(0, keys.horizon()));
+        store.advance(time, Math.max(0, keys.horizon()), keyLifeMicros);
         journal.sealIfDue();
     }
 

@@ -58,7 +58,7 @@ public final class MemoryStore implements Store {
     }
 
     @Override
-    public void advance(long nowMicros, long expiredBeforeMicros) {
+    public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
         this.nowMicros = nowMicros;
         this.expiredBeforeMicros = expiredBeforeMicros;
     }

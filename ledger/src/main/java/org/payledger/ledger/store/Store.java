@@ -17,7 +17,9 @@ public interface Store extends StoreReader {
     /**
      * Tells the store the ledger's time, before the writes of each log entry. A row of an {@linkplain Table#expires
      * expiring} table that was put when the time was below {@code expiredBeforeMicros} may vanish whenever the store
-     * likes; the shard already ignores it, so replicas need not agree on when. Neither argument ever decreases.
+     * likes; the shard already ignores it, so replicas need not agree on when. Neither time ever decreases.
+     *
+     * @param lifeMicros how long such rows usually stay
      */
-    void advance(long nowMicros, long expiredBeforeMicros);
+    void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros);
 }

@@ -39,6 +39,7 @@ import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.Ageing;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.shard.KeyResult;
 
@@ -46,7 +47,7 @@ final class CodecTest {
     private static final List<Class<?>> STORED = List.of(Transaction.class, Sequel.class, AccountRow.class,
             AccountRow.Span.class, Claim.class, KeyResult.class, Parked.class, Parcel.class, Anomaly.class,
             Register.class,
-            Header.Stored.class, SlotMap.class, Move.class);
+            Header.Stored.class, Ageing.Stored.class, SlotMap.class, Move.class);
     private static final List<Class<?>> SENT = List.of(Command.class, Query.class, Reply.class);
 
     private record Sample(long number, @Fixed long hash, int small, boolean flag, String text, Exact exact,

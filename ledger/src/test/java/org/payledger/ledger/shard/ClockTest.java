@@ -19,7 +19,7 @@ final class ClockTest {
         Shard shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), new MemoryStore());
         Encoder frame = new Encoder(16);
         Frames.start(frame);
-        shard.begin(leaderClock);
+        shard.begin(leaderClock, new Stopwatch(1, leaderClock));
         assertThat(Frames.open(new Decoder(shard.apply(Frames.finish(frame, stamp), true)))).isEqualTo(expected);
     }
 }

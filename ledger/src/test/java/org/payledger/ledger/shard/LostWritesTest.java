@@ -39,7 +39,7 @@ final class LostWritesTest {
         Encoder frame = new Encoder(64);
         Frames.start(frame);
         Frames.COMMANDS.write(frame, command);
-        shard.begin(1);
+        shard.begin(1, new Stopwatch(1, 1));
         Decoder replies = new Decoder(shard.apply(Frames.finish(frame, 0), true));
         shard.end();
         Frames.open(replies);

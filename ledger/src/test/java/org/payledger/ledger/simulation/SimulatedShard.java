@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 
@@ -16,10 +17,12 @@ final class SimulatedShard {
 
     private record Pending(byte[] frame, Consumer<byte[]> reply) {}
 
-    private record LogEntry(long clock, List<byte[]> frames) {}
+    private record LogEntry(long clock, Stopwatch stopwatch, List<byte[]> frames) {}
 
     final MemoryStore store = new MemoryStore();
     boolean reachable = true;
+    /** How far the date is wrong on all of its replicas. */
+    long jumpMicros;
 
     private final Function<Store, Shard> open;
     private final Scheduler scheduler;
@@ -29,6 +32,7 @@ final class SimulatedShard {
     private List<Pending> pending = new ArrayList<>();
     private Shard shard;
     private long skewMicros;
+    private long leaders;
 
     SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random, Runnable committed) {
         this.open = open;
@@ -51,6 +55,7 @@ final class SimulatedShard {
     /** The new leader has only what is stored, and its own clock. Some pending frames commit unanswered. */
     void changeLeader(long skew) {
         skewMicros = skew;
+        leaders++;
         shard = open.apply(store);
         pending = new ArrayList<>(
                 pending.stream().filter(_ -> random.nextBoolean()).map(kept -> new Pending(kept.frame, _ -> {}))
@@ -62,7 +67,7 @@ final class SimulatedShard {
         MemoryStore copy = new MemoryStore();
         Shard follower = open.apply(copy);
         for (LogEntry entry : log) {
-            follower.begin(entry.clock);
+            follower.begin(entry.clock, entry.stopwatch);
             entry.frames.forEach(frame -> follower.apply(frame, false));
             follower.end();
         }
@@ -72,10 +77,11 @@ final class SimulatedShard {
     private void commit() {
         List<Pending> batch = pending;
         pending = new ArrayList<>();
-        LogEntry entry = new LogEntry(EPOCH_MICROS + scheduler.now() + skewMicros,
+        LogEntry entry = new LogEntry(EPOCH_MICROS + scheduler.now() + skewMicros + jumpMicros,
+                new Stopwatch(leaders, scheduler.now()),
                 batch.stream().map(Pending::frame).toList());
         log.add(entry);
-        shard.begin(entry.clock);
+        shard.begin(entry.clock, entry.stopwatch);
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
         shard.end();
         committed.run();

@@ -30,6 +30,7 @@ final class Simulation {
     final Truth truth;
 
     private final SplittableRandom random;
+    private final SplittableRandom dates;
     private final boolean keysExpire;
     private final Clients clients;
     private final Buyers buyers;
@@ -47,6 +48,7 @@ final class Simulation {
                 setup.nextBoolean() ? SECOND : day, setup.nextBoolean() ? setup.nextLong(1, SECOND / 2) : day);
         world = new World(setup.nextLong(), rules, setup.nextInt(1, 5), setup.nextInt(3));
         random = world.random;
+        dates = setup.split();
         maxSkewMicros = random.nextBoolean() ? 1000 : 2 * SECOND;
         truth = new Truth(world);
         world.wideShards = 1 + (int) (seed & 3);
@@ -81,6 +83,7 @@ final class Simulation {
         for (int i = random.nextInt(10); i > 0; i--) {
             world.scheduler.after(random.nextLong(duration), this::disturb);
         }
+        if (!keysExpire && dates.nextInt(4) == 0) jumpDates(duration);
         world.pass(duration + random.nextLong(SECOND));
 
         world.weather = Weather.CALM;
@@ -125,6 +128,18 @@ final class Simulation {
                 world.scheduler.after(random.nextLong(SECOND), () -> shard.reachable = true);
             }
             default -> moveSlots(number);
+        }
+    }
+
+    /** One shard's clocks or all of them go up to a year wrong, either way, and may come back. No key may expire. */
+    private void jumpDates(long duration) {
+        long year = 365 * 86_400 * SECOND;
+        for (int i = dates.nextInt(1, 4); i > 0; i--) {
+            long offset = dates.nextInt(4) == 0 ? 0 : dates.nextLong(-year / 4, year);
+            List<SimulatedShard> shards = dates.nextBoolean()
+                    ? world.shards
+                    : List.of(world.shards.get(dates.nextInt(world.shards.size())));
+            world.scheduler.after(dates.nextLong(duration), () -> shards.forEach(shard -> shard.jumpMicros = offset));
         }
     }
 

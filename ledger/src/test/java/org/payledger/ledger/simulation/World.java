@@ -118,6 +118,15 @@ public final class World {
         scheduler.runUntil(() -> false, micros);
     }
 
+    /** Sets the date on all of a shard's replicas, this far from the truth. */
+    public void setDate(int shard, long offsetMicros) {
+        shards.get(shard).jumpMicros = offsetMicros;
+    }
+
+    public void restart(int shard) {
+        shards.get(shard).changeLeader(0);
+    }
+
     public void setReachable(int shard, boolean reachable) {
         shards.get(shard).reachable = reachable;
     }

@@ -74,7 +74,7 @@ public final class ReadLog implements Store {
     }
 
     @Override
-    public void advance(long nowMicros, long expiredBeforeMicros) {
-        store.advance(nowMicros, expiredBeforeMicros);
+    public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
+        store.advance(nowMicros, expiredBeforeMicros, lifeMicros);
     }
 }

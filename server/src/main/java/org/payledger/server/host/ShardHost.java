@@ -48,6 +48,7 @@ public final class ShardHost {
     private final int number;
     private final ShardState state;
     private final Clock clock;
+    private final Timekeeper timekeeper = new Timekeeper(System::nanoTime);
     private final DistributionSummary entryBytes;
     private final Proposals proposals;
     private final AtomicInteger waitingReadBytes = new AtomicInteger();
@@ -160,7 +161,7 @@ public final class ShardHost {
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         if (now.isEmpty()) return false;
-        byte[] entry = new Batch(now.getAsLong(), frames).encode();
+        byte[] entry = new Batch(now.getAsLong(), timekeeper.read(), frames).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);
     }
@@ -188,7 +189,7 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
-                shard.begin(batch.clockMicros());
+                shard.begin(batch.clockMicros(), batch.stopwatch());
                 for (Frame frame : batch.frames()) {
                     byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());
                     if (callers != null) callers.get(answered++).reply(reply);

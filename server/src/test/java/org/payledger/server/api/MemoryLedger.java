@@ -17,6 +17,7 @@ import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 
@@ -76,7 +77,7 @@ public final class MemoryLedger {
         long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + aheadMicros;
         byte[] reply = {};
         for (Shard replica : shards.get(number).reversed()) {
-            replica.begin(now);
+            replica.begin(now, new Stopwatch(1, now));
             reply = replica.apply(frame, true);
             replica.end();
         }

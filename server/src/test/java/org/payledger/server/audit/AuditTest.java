@@ -299,11 +299,9 @@ class AuditTest {
     void aKeyPaidTwiceIsFoundThoughTheBooksBalance() {
         Recorded first = submit("twice", payment("c5"));
         KeyHash key = KeyHash.of(Hashes.sha256(), "twice");
-        byte[] forgotten = Codec.of(Claim.class)
-                .encode(new Claim(key.digest(), 0, 1));
         synchronized (rig.ledger) {
-            rig.nodes.forEach(node -> node.stores.get(Rig.SLOTS.shardOf(key.slot())).put(Table.CLAIMS, RowKeys.key(key),
-                    forgotten));
+            rig.nodes.forEach(node -> node.stores.get(Rig.SLOTS.shardOf(key.slot())).delete(Table.CLAIMS,
+                    RowKeys.key(key)));
         }
         assertThat(submit("twice", payment("c5")).id()).isNotEqualTo(first.id());
         assertThat(rig.verify().findings()).singleElement().satisfies(finding -> {

@@ -20,6 +20,7 @@ import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 
 /**
@@ -100,7 +101,7 @@ final class CountedCluster {
             return call(self, grid ? Grid.corner(self, leader, nodes) : leader, leader, () -> {
                 Shard shard = shards.get(number);
                 if (access == Access.READ) return completedFuture(shard.read(frame));
-                shard.begin(1 + tick * TICK_MILLIS * 1000);
+                shard.begin(1 + tick * TICK_MILLIS * 1000, new Stopwatch(1, tick * TICK_MILLIS * 1000));
                 byte[] reply = shard.apply(frame, true);
                 shard.end();
                 return completedFuture(reply);

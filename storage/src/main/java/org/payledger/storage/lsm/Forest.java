@@ -74,7 +74,7 @@ final class Forest {
         return position;
     }
 
-    void advance(long micros, long expiredBeforeMicros) {
+    void advance(long micros, long expiredBeforeMicros, long lifeMicros) {
         reader.requireOpen();
         queue.throwIfFailed();
         nowMicros = Math.max(nowMicros, micros);
@@ -83,7 +83,7 @@ final class Forest {
             if (reader.trees[tree].isBehind(trees[tree])) refresh(tree);
         }
         if (micros >= nextExpiryMicros) {
-            Retention retention = new Retention(micros, expiredBeforeMicros);
+            Retention retention = new Retention(micros, expiredBeforeMicros, lifeMicros);
             nextExpiryMicros = micros + Math.min(EXPIRY_INTERVAL_MICROS, retention.bucketMicros());
             queue.require(() -> Arrays.stream(trees).forEach(tree -> tree.expire(retention)));
         }

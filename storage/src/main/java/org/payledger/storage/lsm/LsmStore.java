@@ -75,8 +75,8 @@ final class LsmStore implements DurableStore {
     }
 
     @Override
-    public void advance(long nowMicros, long expiredBeforeMicros) {
-        forest.advance(nowMicros, expiredBeforeMicros);
+    public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
+        forest.advance(nowMicros, expiredBeforeMicros, lifeMicros);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package org.payledger.storage.lsm;
 
-/** The ledger's time, and the time before which rows have expired; 0 if they never do. */
-record Retention(long nowMicros, long expiredBeforeMicros) {
-    static final Retention UNKNOWN = new Retention(0, 0);
+/** The ledger's time, the time before which rows have expired, and how long they usually stay. */
+record Retention(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
+    static final Retention UNKNOWN = new Retention(0, 0, Long.MAX_VALUE);
 
     /** Each bucket costs every new key a cache miss in its filter. Fewer would keep expired keys for too long. */
     private static final int BUCKETS = 8;
@@ -10,8 +10,7 @@ record Retention(long nowMicros, long expiredBeforeMicros) {
 
     /** The width of a time bucket: four days, at the default retention. */
     long bucketMicros() {
-        if (expiredBeforeMicros == 0) return Long.MAX_VALUE;
-        double seconds = ((double) nowMicros - expiredBeforeMicros) / BUCKETS / SECOND_MICROS;
+        double seconds = (double) lifeMicros / BUCKETS / SECOND_MICROS;
         return Math.clamp(Math.round(seconds), 1, Long.MAX_VALUE / SECOND_MICROS) * SECOND_MICROS;
     }
 }

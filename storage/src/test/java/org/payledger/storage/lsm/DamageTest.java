@@ -121,7 +121,7 @@ class DamageTest {
                 store.export(root.resolve("export" + i)).exceptionally(_ -> null).join();
             }
             store.settle();
-            assertThatThrownBy(() -> store.advance(2, 0)).isInstanceOf(DamagedStore.class);
+            assertThatThrownBy(() -> store.advance(2, 0, Long.MAX_VALUE)).isInstanceOf(DamagedStore.class);
             assertThatThrownBy(() -> store.checkpoint(2, root.resolve("later")).join())
                     .hasCauseInstanceOf(DamagedStore.class);
         }
@@ -132,12 +132,12 @@ class DamageTest {
         try (LsmStore store = storage.open(home(), () -> {})) {
             assertThatThrownBy(() -> store.export(home().resolve("manifest/below")).join())
                     .hasCauseInstanceOf(UncheckedIOException.class);
-            store.advance(2, 0);
+            store.advance(2, 0, Long.MAX_VALUE);
             Files.move(home(), root.resolve("away"));
             store.put(Table.ACCOUNTS, new byte[1], new byte[1]);
             assertThatThrownBy(() -> store.checkpoint(2, root.resolve("later")).join())
                     .hasCauseInstanceOf(UncheckedIOException.class);
-            assertThatThrownBy(() -> store.advance(3, 0)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> store.advance(3, 0, Long.MAX_VALUE)).isInstanceOf(UncheckedIOException.class);
         }
         Files.move(root.resolve("away"), home());
         readEverything();

@@ -29,7 +29,7 @@ class ExpiryTest {
     }
 
     private static void advanceTo(DurableStore store, int hour) {
-        store.advance(START + hour * HOUR, START + (hour - HORIZON_HOURS) * HOUR);
+        store.advance(START + hour * HOUR, START + (hour - HORIZON_HOURS) * HOUR, HORIZON_HOURS * HOUR);
     }
 
     private static boolean holds(StoreReader store, int hour) {
@@ -87,9 +87,9 @@ class ExpiryTest {
         try (LsmStorage storage = new LsmStorage(1 << 20); LsmStore store = storage.open(root.resolve("a"), () -> {})) {
             store.put(Table.CLAIMS, key(0), key(0));
             store.checkpoint(1, root.resolve("checkpoint")).join();
-            store.advance(100 * START, 0);
+            store.advance(100 * START, 0, Long.MAX_VALUE);
             store.settle();
-            store.advance(100 * START, 0);
+            store.advance(100 * START, 0, Long.MAX_VALUE);
             assertThat(holds(store, 0)).isTrue();
         }
     }

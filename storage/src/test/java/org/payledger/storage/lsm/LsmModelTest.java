@@ -70,7 +70,7 @@ class LsmModelTest {
             model.assertHeldBy(store);
             closeViews(background, closers);
             store.settle();
-            store.advance(1, 0);
+            store.advance(1, 0, Long.MAX_VALUE);
             model.assertHeldBy(store);
             store.close();
         }

@@ -21,6 +21,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.files.Disk;
 
@@ -130,7 +131,7 @@ final class ShardDriver {
     private List<Reply> apply(List<Command> commands) {
         Frames.start(frame);
         commands.forEach(command -> Frames.COMMANDS.write(frame, command));
-        shard.begin(nowMicros);
+        shard.begin(nowMicros, new Stopwatch(1, nowMicros));
         Decoder in = new Decoder(shard.apply(Frames.finish(frame, 0), true));
         shard.end();
         Frames.open(in);

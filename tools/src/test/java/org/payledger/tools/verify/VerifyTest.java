@@ -108,7 +108,7 @@ class VerifyTest {
                 manifest = pin.manifest();
                 honest.restore(pin.files());
             }
-            forged.advance(Header.read(honest).clock(), 0);
+            forged.advance(Header.read(honest).clock(), 0, Long.MAX_VALUE);
             for (long position = 1; position <= honest.lastPosition(); position++) {
                 forged.append(
                         Transaction.CODEC.encode(alterRecord.apply(Transaction.CODEC.decode(honest.read(position)))));

@@ -1,0 +1,35 @@
+# A key's age
+
+**Problem.** Keys expired by ledger time, which follows the median clock of a shard. If a majority of one shard's clocks
+jumped past the retention, every shard followed, and a retry paid again. When the clocks came back, ledger time advanced
+1 µs an entry until they caught up: no hold expired, no seal was written and no part retired. `ClockJumpsTest` shows both.
+
+| Option | Why not |
+|---|---|
+| Refuse jumps: cap ledger time's pace | After a restart a jump looks like downtime, and after real downtime or a suspended laptop every timestamp would lag |
+| An age counter in each claim | Changes three stored formats, and ages of different shards cannot be compared |
+| Checkpoints of (age, time) | Keys outlive their retention by the checkpoint interval, which differs between a claim's shard and its result's |
+| **Gaps in ledger time** | Chosen |
+
+**Choice.** Each log entry has 16 more bytes: a reading of its leader's monotonic clock. Whatever ledger time advances
+beyond that is a gap, and the horizon of keys skips gaps. Claims, results and the store still go by ledger time, so no row
+changed. A shard keeps at most 32 gaps; less than 1/1024 of the window (84 s) waits in one running sum.
+
+- A second payment needs the *claim* to be forgotten. A result's shard that forgets first answers 503, so the two need not
+  agree on ages.
+- The window for a first execution must not be stretched by downtime, or a payment could be made just before its claim,
+  which aged elsewhere, is forgotten. It skips only gaps that one leader saw from both sides. A request that is in flight
+  across both a restart and a jump of over a day is therefore refused as expired, as it would be after a day's outage.
+- Holds keep their stated expiry time. Stretching it would let one be captured after the time that its caller was given.
+
+**Wrong guesses.**
+
+- That a new shard could start with no gaps. Claims moved to it after a jump then expired at once. Starting it with one
+  gap for all earlier time is safe, but kept moved claims for up to 32 days after their results, which is 503 all that
+  while. It now inherits the source's gaps.
+- That the janitor could age parked facts by its gateway's clock. The simulation (seed 634) had that clock a year ahead
+  of the shard's, and a fact was dropped as unmatched.
+- That the two oldest gaps could be joined when there are too many. With frequent gaps the joined one kept moving ahead of
+  the horizon, and no key ever expired (seed 19420). The closest two are joined, and never the oldest.
+- The store took its bucket width from the distance to the horizon, which now changes with every gap. It is given the
+  key's life instead.

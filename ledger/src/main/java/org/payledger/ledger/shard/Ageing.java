@@ -1,0 +1,154 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.protocol.Gap;
+
+/**
+ * How old things really are. Ledger time follows the date, which may jump, so only what the leaders' stopwatches saw
+ * pass makes a key older. The rest is kept as {@link Gap}s. A jump or downtime thus only keeps keys for longer.
+ */
+public final class Ageing {
+    private static final int MAX_GAPS = 32;
+    private static final int TOLERANCES_PER_WINDOW = 1024;
+    /** Ledger time that is ahead of the date loses this part of real time, until the date has caught up. */
+    private static final int SLOWING = 64;
+
+    /**
+     * @param last the latest entry's reading
+     * @param loose unseen time that is too little for a gap yet; it counts as one that ends now
+     * @param gaps in order, and all later than the horizon
+     */
+    public record Stored(@Nullable Stopwatch last, long loose, List<Gap> gaps) {
+        static final Stored NONE = new Stored(null, 0, List.of());
+    }
+
+    private final long lifeMicros;
+    private final long toleranceMicros;
+    private final List<Gap> gaps;
+    private @Nullable Stopwatch last;
+    private long loose;
+    private long gapMicros;
+
+    Ageing(LedgerRules rules, Stored stored) {
+        lifeMicros = rules.keyLifeMicros();
+        toleranceMicros = rules.windowMicros() / TOLERANCES_PER_WINDOW;
+        last = stored.last;
+        loose = stored.loose;
+        gaps = new ArrayList<>(stored.gaps);
+        gapMicros = gaps.stream().mapToLong(Gap::length).sum();
+    }
+
+    Stored stored() {
+        return new Stored(last, loose, gaps);
+    }
+
+    /** Whether the present log entry has a reading, as all have but those of release 0.1.0. */
+    boolean timed() {
+        return last != null;
+    }
+
+    /** The least that ledger time must advance by, so that it does not stand still while it is ahead of the date. */
+    long leastStep(@Nullable Stopwatch next) {
+        long seen = seenUntil(next);
+        return Math.max(1, seen - seen / SLOWING);
+    }
+
+    /** Notes that ledger time has advanced, at the start of a log entry. Without a reading, all of it counts. */
+    void enter(@Nullable Stopwatch next, long from, long to) {
+        if (next != null) skip(to - from - seenUntil(next), to, continues(next));
+        last = next;
+        dropPassedGaps(to);
+    }
+
+    /** Notes that ledger time has been carried forward by another shard's, within a log entry. */
+    void follow(long from, long to) {
+        if (timed()) skip(to - from, to, true);
+        dropPassedGaps(to);
+    }
+
+    /** Whatever is earlier than this has outlived a key. It never goes back. */
+    long horizon(long now) {
+        return now - loose - gapMicros - lifeMicros;
+    }
+
+    /** No more than the time that has passed since another. */
+    long leastSince(long time, long now) {
+        return now - time - loose - skippedSince(time, false);
+    }
+
+    /** No less than the time that has passed since this shard's clock showed another. */
+    long mostSince(long time, long now) {
+        return now - time - skippedSince(time, true);
+    }
+
+    /** What {@link #inherit} takes. It ends with the future, which this shard has not seen either. */
+    List<Gap> bequest(long now) {
+        List<Gap> all = new ArrayList<>(gaps);
+        all.add(new Gap(now - loose, Long.MAX_VALUE, false));
+        return all;
+    }
+
+    /**
+     * A shard's first gap is all the time before it was made. This fills that in from an older shard, whose claims would
+     * otherwise be kept here for a whole life more, long after their results.
+     */
+    void inherit(List<Gap> older, long now) {
+        if (gaps.isEmpty() || gaps.getFirst().from() > 0) return;
+        long born = gaps.removeFirst().to();
+        gaps.addAll(0, older.stream().filter(gap -> gap.from() < born)
+                .map(gap -> new Gap(gap.from(), Math.min(gap.to(), born), gap.jump())).toList());
+        recount();
+        dropPassedGaps(now);
+    }
+
+    private boolean continues(Stopwatch next) {
+        return last != null && last.run() == next.run();
+    }
+
+    private long seenUntil(@Nullable Stopwatch next) {
+        return last != null && next != null && continues(next) ? Math.max(0, next.micros() - last.micros()) : 0;
+    }
+
+    /** {@code unseen} may be negative, so that jitter between the two clocks cancels out. */
+    private void skip(long unseen, long now, boolean watched) {
+        loose = Math.max(0, loose + unseen);
+        if (loose <= toleranceMicros) return;
+        gaps.add(new Gap(now - loose, now, watched && unseen > toleranceMicros));
+        loose = 0;
+        recount();
+    }
+
+    /**
+     * Joins the closest gaps by moving one up to the next, which makes nothing older. The oldest never moves, or the
+     * horizon might never reach it.
+     */
+    private void recount() {
+        while (gaps.size() > MAX_GAPS) {
+            int closest = IntStream.range(1, gaps.size() - 1).boxed()
+                    .min(Comparator.comparingLong(i -> gaps.get(i + 1).from() - gaps.get(i).to())).orElseThrow();
+            Gap moved = gaps.remove(closest);
+            Gap next = gaps.get(closest);
+            gaps.set(closest, new Gap(next.from() - moved.length(), next.to(), moved.jump() && next.jump()));
+        }
+        gapMicros = gaps.stream().mapToLong(Gap::length).sum();
+    }
+
+    private void dropPassedGaps(long now) {
+        while (!gaps.isEmpty() && horizon(now) > gaps.getFirst().from()) {
+            gapMicros -= gaps.removeFirst().length();
+        }
+    }
+
+    private long skippedSince(long time, boolean jumpsOnly) {
+        long skipped = 0;
+        for (Gap gap : gaps) {
+            if (gap.jump() || !jumpsOnly) skipped += Math.max(0, gap.to() - Math.max(gap.from(), time));
+        }
+        return skipped;
+    }
+}

@@ -1,0 +1,10 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.codec.Fixed;
+
+/**
+ * A reading of a leader's monotonic clock, which setting the date does not touch.
+ *
+ * @param run two readings can be compared only if this is the same
+ */
+public record Stopwatch(@Fixed long run, long micros) {}

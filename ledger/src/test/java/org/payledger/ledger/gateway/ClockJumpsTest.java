@@ -1,0 +1,122 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.simulation.World;
+
+/** Every clock of the cluster goes wrong at once. */
+final class ClockJumpsTest extends LedgerScript {
+    private static final long YEAR = 365 * DAY;
+
+    private final String ann = customer(0, 1000);
+    private final String shop = merchant(2);
+    private final String key = keyOn(1);
+    private final Order order = payment(ann, shop, 100, 0);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyLastsItsRetentionInRealTime(boolean restart) {
+        Recorded first = value(submit(key, order));
+        sweepAfter(10 * DAY);
+        setDates(YEAR);
+        if (restart) IntStream.range(0, 4).forEach(world::restart);
+        sweepAfter(0);
+        assertThat(submit(key, order)).isEqualTo(new Outcome.Applied<>(first, true));
+        setDates(0);
+        sweepAfter(21 * DAY);
+        assertThat(submit(key, order)).isEqualTo(new Outcome.Applied<>(first, true));
+        sweepAfter(2 * DAY);
+        assertThat(submit(key, order).replayed()).isFalse();
+    }
+
+    @Test
+    void manyJumpsExpireNothingEither() {
+        Recorded first = value(submit(key, order));
+        for (int jump = 1; jump < 50; jump++) {
+            setDates(jump * 3 * DAY);
+            assertThat(value(submit(key, order))).isEqualTo(first);
+        }
+    }
+
+    @Test
+    void keysStillExpireAmongManyGaps() {
+        value(submit(key, order));
+        for (int step = 1; step < 140; step++) {
+            setDates(step * DAY);
+            world.pass(DAY / 4);
+            world.await(gateway.calls.write(1, new Command.Tick()));
+        }
+        assertThat(submit(key, order).replayed()).isFalse();
+    }
+
+    @Test
+    void aRequestThatIsUnderWayIsFinishedWithItsEarlyFacts() {
+        world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40)));
+        claimOnly();
+        setDates(YEAR);
+        sweepAfter(0);
+        value(submit(key, order));
+        assertThat(balance(ann)).isEqualTo(940);
+        assertThat(openAnomalies()).isEmpty();
+    }
+
+    /** Otherwise the claim, which has aged meanwhile, could be forgotten just after the payment. */
+    @Test
+    void downtimeStillEndsTheWindow() {
+        claimOnly();
+        world.pass(31 * DAY);
+        world.restart(0);
+        assertThat(reason(submit(key, order))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+    }
+
+    @Test
+    void holdsStillExpireOnceTheClocksAreBack() {
+        setDates(YEAR);
+        sweepAfter(0);
+        setDates(0);
+        applied(new Order.Hold(ann, shop, 100, USD, 600, Metadata.NONE));
+        sweepAfter(590_000_000);
+        assertThat(account(ann).held().signum()).isOne();
+        sweepAfter(20_000_000);
+        assertThat(account(ann).held().signum()).isZero();
+    }
+
+    @Test
+    void aShardThatIsAddedLaterKeepsAClaimForTheRestOfItsLife() {
+        World grown = new World(1, LedgerRules.defaults(1), 1, 1);
+        Gateway caller = grown.newGateway();
+        Order topUp = transfer("funding:USD", "fees:USD", 5);
+        grown.await(caller.submit(key, topUp));
+        grown.pass(20 * DAY);
+        grown.setDate(0, YEAR);
+        grown.await(caller.moveSlots(0, SlotMap.SLOTS, 1));
+        grown.pass(11 * DAY);
+        assertThat(grown.await(caller.submit(key, topUp)).replayed()).isTrue();
+        grown.pass(2 * DAY);
+        assertThat(grown.await(caller.submit(key, topUp)).replayed()).isFalse();
+    }
+
+    private void claimOnly() {
+        world.setReachable(0, false);
+        assertThatThrownBy(() -> submit(key, order)).isInstanceOf(Unavailable.class);
+        world.setReachable(0, true);
+    }
+
+    private void setDates(long offset) {
+        IntStream.range(0, 4).forEach(shard -> world.setDate(shard, offset));
+    }
+}
