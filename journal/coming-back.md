@@ -50,6 +50,34 @@ The last three together, with rejoining as the cure once a disk is proven bad.
 - *A witness that does not match can be ignored.* It would go stale while the replica ran unproven, and later vouch for a
   copy taken at that point. It is deleted.
 
+## Groups of one, two and four
+
+A fault run left a new shard without a leader for good. It had started on one node, and its second member rebooted while
+joining. That member reported being "behind a peer", so we blamed the floor. The floor was innocent: the test written for
+it hung without the reboot too. The causes were two [traps in the library](consensus-library.md), one behind the other.
+
+Fixing those left the relatives, which all come from a group that needs every member:
+
+| group | fault | outcome |
+|---|---|---|
+| the founder alone | its disk or machine is lost | nobody to rebuild from |
+| two, on the way to three | either disk is lost | its removal needs its own vote |
+| two sound, one dead and its successor | the successor's disk is lost | the same: three of four are needed |
+
+| option for a new shard | why not |
+|---|---|
+| The survivor of two goes on alone. It holds every commit, so this loses nothing | Does not cover a lost founder, and would acknowledge on one disk |
+| Found it again when it stalls | The old group may be only slow, and the map has no generation to tell the two apart |
+| **Found it on all its nodes at once** | Chosen |
+
+The difficulty is that a founder with no log cannot tell whether it is new or emptied. It need not. A first record that
+is written again is an old copy after a reboot, which the floor already handles, and the shard has no slots yet. A process
+that has itself read a current map without the shard, and has not opened it since, knows that it is new and votes at
+once. So two founders go on if the third never appears.
+
+For the group of four, a dead member is now removed before its successor joins. The price is that it cannot come back to
+help during the copy.
+
 ## Evidence
 
 `ComingBackTest` runs six mishaps through the scenario above, and checks that nobody is elected until B returns.

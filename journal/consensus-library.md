@@ -37,6 +37,8 @@ Each trap has a test, in `LibraryTrapsTest` unless another is named. The first t
 | Elections wait up to a second more than the timeout, and each group has its own timers and pools | Shared timers at our own pace |
 | It takes SIGUSR2, which the JVM samples threads with. A flight recording had no Java samples, and left dumps in the working directory | A service that cannot be made stops it from installing the handler. There is no setting |
 | It holds its main lock while it syncs a vote, so a hung disk would stop the watchdog and the network's threads | They only try that lock |
+| A leader that steps down between one member and two never stands again. Its check of the old group of one dates its last contact `Long.MAX_VALUE` | It is told to stand once, which resets the date (`ComingBackTest`) |
+| A pre-vote is refused to a candidate that the voter's log does not name, though a new member is a voter before it has any log | We grant it, if the candidate is not behind and no leader is known (the same test) |
 | It trusts the lengths in an append. Fuzzing found a request that was never answered | They are checked first (`RandomFaultsTest`) |
 
 ## Failover

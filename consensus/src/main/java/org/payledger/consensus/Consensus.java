@@ -32,6 +32,15 @@ public interface Consensus extends AutoCloseable {
     }
 
     /**
+     * Founds a group on this node while it runs, unless the node has a log of it. Every founder must be given the same
+     * members. Call it only while losing all that the group holds would do no harm.
+     *
+     * @param firstTime whether this node has certainly never opened the group. Its replica then votes at once, and any
+     *        files of the group are discarded. Otherwise it first hears from its peers, as an old disk would
+     */
+    void found(int group, List<Integer> members, boolean firstTime) throws IOException;
+
+    /**
      * Orders a node's replica to go on as the only member of its group, because a majority is gone for good. Whatever
      * was acknowledged but never reached this replica is lost. The replica acts on the order within a second, or when
      * it next starts, and declines if it finds that the group has a leader or a peer has more of the log.

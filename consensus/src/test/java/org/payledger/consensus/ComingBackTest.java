@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.jraft.Messages;
 import org.payledger.consensus.log.Device;
 import org.payledger.net.Service;
 import org.payledger.storage.files.Disk;
@@ -122,6 +124,61 @@ class ComingBackTest {
                 group.reboot(node);
                 group.start(node);
             }
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecondMemberThatStopsBeforeItHasAnyEntryStillElectsTheFirst(boolean reboots) throws IOException {
+        try (Group group = Group.started(root, 1)) {
+            group.network.lose(letter -> Messages.hasEntries(letter.service(), letter.request()));
+            group.hint.add(2);
+            group.start(2);
+            // It counts as caught up once it is near the end of the log, and from then on nothing commits without it.
+            group.await("the change to begin", () -> !group.propose(1, "unknown " + System.nanoTime())
+                    .completeOnTimeout(false, 2 * Group.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join());
+            group.kill(2);
+            group.await("node 1 to step down", () -> group.anyLeader().isEmpty());
+            if (reboots) group.reboot(2);
+            group.network.heal();
+            group.start(2);
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFoundersGoOnWithoutTheThirdOnlyIfTheyKnowThatTheyAreNew(boolean known) throws IOException {
+        try (Group group = new Group(root, 0)) {
+            group.hint.addAll(List.of(1, 2, 3));
+            group.foundAndStart(1, known);
+            group.foundAndStart(2, known);
+            if (known) {
+                group.write(1);
+            } else {
+                group.awaitProblem(1, "waits to hear from nodes [3]");
+            }
+            group.foundAndStart(3, known);
+            group.write(1);
+            group.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aFounderThatIsEmptiedAndFoundsAgainElectsNobodyWhoIsBehind() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            group.kill(2);
+            group.write(5);
+            group.kill(3);
+            group.kill(1);
+            group.empty(1);
+            group.foundAndStart(1, false);
+            group.start(2);
+            group.assertNoLeader();
+            group.start(3);
             group.write(1);
             group.awaitAgreement();
         }

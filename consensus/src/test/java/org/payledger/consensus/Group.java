@@ -96,9 +96,23 @@ final class Group implements AutoCloseable {
     }
 
     void start(int node) {
+        open(node, boot(node));
+    }
+
+    /** Starts a node as one of the founders, which are the hinted nodes. */
+    void foundAndStart(int node, boolean firstTime) throws IOException {
+        Consensus consensus = boot(node);
+        consensus.found(NUMBER, hint, firstTime);
+        open(node, consensus);
+    }
+
+    private Consensus boot(int node) {
         var options = new ConsensusOptions(data(node), witness(node), TIMEOUT, checkpointLogBytes);
-        Consensus consensus = new NodeConsensus(options, network.plug(node),
+        return new NodeConsensus(options, network.plug(node),
                 (file, bytes, offset) -> devices.getOrDefault(node, Device.REAL).persist(file, bytes, offset));
+    }
+
+    private void open(int node, Consensus consensus) {
         Diary diary = new Diary();
         nodes.put(node, new Node(consensus, consensus.open(NUMBER, () -> hint, diary), diary));
     }

@@ -33,10 +33,13 @@ final class Callbacks implements StateMachine {
 
     private final EngineHost host;
     private final Checkpoints checkpoints;
+    private final Runnable deserted;
     private volatile long readyTerm;
     private volatile long appliedIndex;
 
-    Callbacks(EngineParts parts) {
+    /** {@code deserted} is told when this replica has stepped down for want of a majority, and must not block. */
+    Callbacks(EngineParts parts, Runnable deserted) {
+        this.deserted = deserted;
         host = parts.host();
         checkpoints = parts.checkpoints();
     }
@@ -92,6 +95,7 @@ final class Callbacks implements StateMachine {
     @Override
     public void onLeaderStop(Status status) {
         readyTerm = 0;
+        if (status.getRaftError() == RaftError.ERAFTTIMEDOUT) deserted.run();
         host.changed();
     }
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The library's view of the {@link Checkpoints}. A leader's checkpoint is copied before the library hears of it, so the
  * copy outlives elections and timeouts, and the library's own install is over in moments.
  */
-final class CheckpointAdapter implements SnapshotStorage {
+final class CheckpointAdapter implements SnapshotStorage, Inert {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointAdapter.class);
     private static final Message COPYING = Answer.error(RaftError.EAGAIN, "copying");
 
@@ -121,12 +121,4 @@ final class CheckpointAdapter implements SnapshotStorage {
 
     @Override
     public void setSnapshotThrottle(SnapshotThrottle throttle) {}
-
-    @Override
-    public boolean init(Void nothing) {
-        return true;
-    }
-
-    @Override
-    public void shutdown() {}
 }

@@ -2,6 +2,9 @@ package org.payledger.consensus.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.protobuf.Message;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 
@@ -24,6 +27,17 @@ final class ImpatientNode extends NodeImpl {
     /** Runs a task that changes the node, and says whether it ran. */
     boolean tryChanging(Runnable task) {
         return tryHolding(writeLock, task);
+    }
+
+    /** Calls an election, if this is a follower in the given term. It may wait for the disk. */
+    void stand(long term) {
+        String self = getServerId().toString();
+        handleTimeoutNowRequest(
+                TimeoutNowRequest.newBuilder().setGroupId(getGroupId()).setServerId(self).setPeerId(self).setTerm(term).build(),
+                new RpcRequestClosure(null) {
+                    @Override
+                    public void sendResponse(Message unheard) {}
+                });
     }
 
     private static boolean tryHolding(Lock lock, Runnable task) {

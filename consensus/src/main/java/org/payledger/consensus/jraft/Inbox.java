@@ -1,9 +1,11 @@
 package org.payledger.consensus.jraft;
 
+import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -81,7 +83,7 @@ final class Inbox {
                 if (!routine || !node.tryChanging(task)) enqueue(task, responder);
             }
             case RequestVoteRequest vote -> enqueue(() -> handle(answer,
-                    () -> vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote)),
+                    () -> vote.getPreVote() ? preVote(vote) : node.handleRequestVoteRequest(vote)),
                     responder);
             case TimeoutNowRequest now ->
                 enqueue(() -> handle(answer, () -> node.handleTimeoutNowRequest(now, answer)), responder);
@@ -111,13 +113,30 @@ final class Inbox {
     }
 
     private @Nullable String objection(int fromNode, RequestVoteRequest vote) {
-        Position candidate = new Position(vote.getLastLogTerm(), vote.getLastLogIndex());
+        Position candidate = lastEntryOf(vote);
         if (candidate.isBehind(parts.floor())) return "the candidate lacks entries that this replica may have held";
         if (!vote.getPreVote()) return null;
         // The library would judge its own leadership by its slowest follower.
         if (node.isLeader(false)) return "this replica leads";
         boolean tie = outbox.isCanvassing() && candidate.equals(parts.last());
         return tie && fromNode > parts.log().self().node() ? "this replica is standing too, and goes first" : null;
+    }
+
+    /**
+     * The library refuses a candidate that is not among the members that it knows of. A replica that is behind may
+     * know of none, while the candidate cannot win without it. A pre-vote promises nothing, so it is safe to grant.
+     */
+    private Message preVote(RequestVoteRequest vote) {
+        Message reply = node.handlePreVoteRequest(vote);
+        if (!(reply instanceof RequestVoteResponse verdict) || verdict.getGranted()) return reply;
+        boolean deserved = node.getLeaderId() == null && vote.getTerm() >= verdict.getTerm()
+                && !node.getCurrentConf().contains(JRaftUtils.getPeerId(vote.getServerId()))
+                && !lastEntryOf(vote).isBehind(parts.last());
+        return verdict.toBuilder().setGranted(deserved).build();
+    }
+
+    private static Position lastEntryOf(RequestVoteRequest candidate) {
+        return new Position(candidate.getLastLogTerm(), candidate.getLastLogIndex());
     }
 
     /** The library allocates what an entry's length says, and reads it from the data unchecked. */

@@ -62,7 +62,7 @@ public final class JRaftEngine implements Engine {
         var outbox = new Outbox(parts, patience);
         log = new LogAdapter(parts.log(), parts.host());
         checkpoints = new CheckpointAdapter(parts);
-        callbacks = new Callbacks(parts);
+        callbacks = new Callbacks(parts, () -> parts.workers().execute(this::standIfOnceAlone));
         // The library keeps every node of the process in one table, by this name. Peers do not compare it.
         String name = "group" + parts.group() + "-" + STARTS.incrementAndGet();
         PeerId self = Peers.peer(parts.log().self());
@@ -203,6 +203,15 @@ public final class JRaftEngine implements Engine {
         inbox.close();
         CompletableFuture.allOf(checkpoints.close(), request(node::shutdown))
                 .completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> null).join();
+    }
+
+    /**
+     * A leader that steps down on its way from one member to two has just confirmed itself in the old group of one. The
+     * library dates that at the end of time, and would never stand again. Standing once sets the date right.
+     */
+    private void standIfOnceAlone() {
+        if (parts.checkpoints().configurationWith(parts.log(), Long.MAX_VALUE).former().size() != 1) return;
+        node.stand(parts.log().vote().term());
     }
 
     /** Makes a call that takes the library's lock, which is held while a vote is written, on a worker. */

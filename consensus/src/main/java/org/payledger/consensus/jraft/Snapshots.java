@@ -17,7 +17,7 @@ import org.payledger.consensus.log.Position;
 final class Snapshots {
     private Snapshots() {}
 
-    static final class Reader extends SnapshotReader {
+    static final class Reader extends SnapshotReader implements Inert {
         private final Manifest manifest;
         private final Checkpoints.@Nullable Pin pin;
 
@@ -58,17 +58,9 @@ final class Snapshots {
         public @Nullable Message getFileMeta(String name) {
             return null;
         }
-
-        @Override
-        public boolean init(Void nothing) {
-            return true;
-        }
-
-        @Override
-        public void shutdown() {}
     }
 
-    static final class Writer extends SnapshotWriter {
+    static final class Writer extends SnapshotWriter implements Inert {
         private final EngineParts parts;
 
         Writer(EngineParts parts) {
@@ -113,14 +105,6 @@ final class Snapshots {
         public @Nullable Message getFileMeta(String name) {
             return null;
         }
-
-        @Override
-        public boolean init(Void nothing) {
-            return true;
-        }
-
-        @Override
-        public void shutdown() {}
     }
 
     /** A copy that is already complete. */

@@ -40,6 +40,18 @@ public final class NodeConsensus implements Consensus {
     }
 
     @Override
+    public synchronized void found(int group, List<Integer> members, boolean firstTime) throws IOException {
+        Setting setting = setting(group, List::of);
+        if (firstTime) delete(group);
+        if (setting.home().hasLog()) return;
+        setting.home().found(network.self(), members, null);
+        if (!firstTime) return;
+        try (Holdings holdings = Holdings.open(setting.home(), device, options.checkpointLogBytes())) {
+            holdings.log().vouch(setting.witness());
+        }
+    }
+
+    @Override
     public synchronized <A> Replica<A> open(int group, Supplier<? extends Collection<Integer>> peers,
             StateMachine<A> machine) {
         LocalReplica<?> before = replicas.get(group);

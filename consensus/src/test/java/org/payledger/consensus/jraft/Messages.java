@@ -2,7 +2,9 @@ package org.payledger.consensus.jraft;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import org.payledger.net.Service;
 
 /** Lets a test pick out the library's requests on the network. */
@@ -10,16 +12,21 @@ public final class Messages {
     private Messages() {}
 
     public static boolean isInstall(Service service, byte[] request) {
-        return is(RpcRequests.InstallSnapshotRequest.class, service, request);
+        return parse(service, request) instanceof RpcRequests.InstallSnapshotRequest;
+    }
+
+    public static boolean hasEntries(Service service, byte[] request) {
+        return parse(service, request) instanceof RpcRequests.AppendEntriesRequest append
+                && append.getEntriesCount() > 0;
     }
 
     public static boolean isVote(Service service, byte[] request) {
-        return is(RpcRequests.RequestVoteRequest.class, service, request);
+        return parse(service, request) instanceof RpcRequests.RequestVoteRequest;
     }
 
-    private static boolean is(Class<?> kind, Service service, byte[] request) {
+    private static @Nullable Message parse(Service service, byte[] request) {
         try {
-            return service == Service.RAFT && kind.isInstance(Wire.parseRequest(request));
+            return service == Service.RAFT ? Wire.parseRequest(request) : null;
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.payledger.consensus.Consensus;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
@@ -26,6 +25,7 @@ public final class Caretaker implements AutoCloseable {
     private final Steward.Context node;
     private final NodeDirectory directory;
     private final Hosts hosts;
+    private final Founding founding;
     private final Map<Integer, Tended> tended = new ConcurrentHashMap<>();
     private final Chore following;
     private final Chore saving;
@@ -37,6 +37,7 @@ public final class Caretaker implements AutoCloseable {
         this.node = node;
         this.directory = directory;
         this.hosts = hosts;
+        founding = new Founding(node, hosts);
         openReplicas(node.maps().current());
         following = new Chore("follow the cluster map", PERIOD, this::follow);
         saving = new Chore("save the cluster map", PERIOD, this::save);
@@ -68,6 +69,7 @@ public final class Caretaker implements AutoCloseable {
 
     private void follow() throws IOException {
         ClusterMap map = node.maps().current();
+        founding.prepare();
         if (map.version() == followedVersion) return;
         openReplicas(map);
         if (!leftovers(map).isEmpty()) deleteLeftovers();
@@ -75,10 +77,7 @@ public final class Caretaker implements AutoCloseable {
         if (state == Member.State.JOINING || state == Member.State.DEAD) {
             node.register().change(latest -> latest.started(node.self())).join();
         }
-        for (int shard = 0; shard < map.placements().size(); shard++) {
-            if (isToFound(map, shard)) found(shard);
-        }
-        followedVersion = map.version();
+        if (founding.advance(map, this::open)) followedVersion = map.version();
     }
 
     private void save() throws IOException {
@@ -89,12 +88,16 @@ public final class Caretaker implements AutoCloseable {
 
     private void openReplicas(ClusterMap map) {
         for (int shard : map.shardsOn(node.self())) {
-            if (hosts.get(shard) != null) continue;
-            ShardHost host = hosts.open(shard, map.rules(), map.genesis(),
-                    () -> node.maps().current().holdersOf(shard));
-            var steward = new Steward(node, shard, host.replica());
-            tended.put(shard, new Tended(steward, new Chore("tend shard " + shard, PERIOD, steward::tend)));
+            if (hosts.get(shard) == null && !map.isFounding(shard)) open(shard);
         }
+    }
+
+    private void open(int shard) {
+        ClusterMap map = node.maps().current();
+        founding.opened(shard);
+        ShardHost host = hosts.open(shard, map.rules(), map.genesis(), () -> node.maps().current().holdersOf(shard));
+        var steward = new Steward(node, shard, host.replica());
+        tended.put(shard, new Tended(steward, new Chore("tend shard " + shard, PERIOD, steward::tend)));
     }
 
     private List<Integer> leftovers(ClusterMap map) {
@@ -112,26 +115,5 @@ public final class Caretaker implements AutoCloseable {
             if (gone != null) gone.chore().close();
             hosts.delete(shard);
         }
-    }
-
-    private boolean isToFound(ClusterMap map, int shard) {
-        Placement placement = map.placements().get(shard);
-        return placement.members().isEmpty() && placement.goal().getFirst() == node.self();
-    }
-
-    /**
-     * A new shard starts on one node. Nobody opens it until the map names that node, so of two founders only one is
-     * ever used, and an unfinished attempt can be thrown away.
-     */
-    private void found(int shard) throws IOException {
-        if (!isToFound(node.register().latest().join(), shard)) return;
-        List<Integer> alone = List.of(node.self());
-        hosts.delete(shard);
-        Consensus.found(directory.consensus(), shard, node.self(), alone);
-        ClusterMap result = node.register().change(map -> {
-            Placement placement = map.placements().get(shard);
-            return placement.members().isEmpty() ? map.with(shard, new Placement(alone, null, placement.goal())) : map;
-        }).join();
-        if (!result.placements().get(shard).members().equals(alone)) hosts.delete(shard);
     }
 }

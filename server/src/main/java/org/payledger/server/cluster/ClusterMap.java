@@ -80,6 +80,13 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return IntStream.range(0, placements.size()).filter(shard -> holdersOf(shard).contains(node)).boxed().toList();
     }
 
+    /** Whether a shard's founders have been named, and it has not yet been seen to run on all of them. */
+    boolean isFounding(int shard) {
+        Placement placement = placements.get(shard);
+        return placement.members().size() < replicas && placement.holders().size() == replicas
+                && SlotMove.counts(slots, placements.size())[shard] == 0 && (moving == null || moving.target() != shard);
+    }
+
     /** Whether no node is joining or leaving, and every replica and slot is where it should be. */
     public boolean isSettled() {
         return members.stream().noneMatch(member -> member.state() == State.JOINING || member.state() == State.DRAINING)

@@ -39,7 +39,7 @@ public final class MedianClock {
 
     /**
      * The time for a shard's next log entry, which needs the clocks of a majority of its voters. The shard's other
-     * nodes count too: a new shard starts with one voter, whose clock alone could drag the whole ledger ahead. Only a
+     * nodes count too: with fewer voters than usual, one clock could drag the whole ledger ahead. Only a
      * quorum that an operator has forced may go by one clock, and only while no other is known.
      */
     public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters) {

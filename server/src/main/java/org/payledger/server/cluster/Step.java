@@ -7,9 +7,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * One thing that a shard's leader does to bring the shard to its goal. A voter is added before one is removed, and
- * both go through the shard's own log, so a leader that is cut off can change nothing and no step lowers the number of
- * copies below the goal's.
+ * One thing that a shard's leader does to bring the shard to its goal. A voter is added before a live one is removed,
+ * and both go through the shard's own log, so a leader that is cut off can change nothing and no step lowers the number
+ * of live copies below the goal's.
  */
 sealed interface Step {
     /** Copies the shard to a node and makes it a voter. */
@@ -33,7 +33,9 @@ sealed interface Step {
         List<Integer> goal = now.goal();
         Integer joining = now.joining();
         if (joining != null) {
-            if (voters.contains(joining)) return publish(now.holders(), goal);
+            boolean awaited = map.isFounding(shard) && now.holders().stream()
+                    .anyMatch(node -> node != self && goal.contains(node) && !fitToLead.test(node));
+            if (voters.contains(joining)) return awaited ? Optional.empty() : publish(now.holders(), goal);
             if (!goal.contains(joining)) return publish(now.members(), goal);
             return answering.test(joining) ? Optional.of(new Add(joining)) : Optional.empty();
         }
@@ -43,17 +45,21 @@ sealed interface Step {
 
         Optional<Integer> surplus = voters.stream().filter(node -> node != self && !goal.contains(node))
                 .min(Comparator.comparing(answering::test));
+        boolean restAreFit = voters.stream().filter(goal::contains)
+                .allMatch(node -> node == self || fitToLead.test(node));
         if (voters.size() > goal.size() && surplus.isPresent()) {
             int leaving = surplus.get();
             // A node that answers is not let go while one that stays is behind or down.
-            boolean safe = !answering.test(leaving)
-                    || voters.stream().filter(goal::contains).allMatch(node -> node == self || fitToLead.test(node));
-            if (safe) return Optional.of(new Remove(leaving));
+            if (!answering.test(leaving) || restAreFit) return Optional.of(new Remove(leaving));
         }
         for (int node : goal) {
             if (voters.contains(node) || !answering.test(node)) continue;
             if (now.members().contains(node)) return Optional.of(new Add(node));
-            if (mayCopy(map, node)) return Optional.of(new Publish(new Placement(now.members(), node, goal)));
+            if (!mayCopy(map, node)) continue;
+            // Beside a lost voter a fourth would be needed for every majority, and could not be removed if it failed.
+            Optional<Integer> lost = surplus.filter(other -> voters.size() == goal.size() && restAreFit
+                    && !answering.test(other) && map.member(other).state() != Member.State.ACTIVE);
+            return Optional.of(lost.<Step>map(Remove::new).orElse(new Publish(new Placement(now.members(), node, goal))));
         }
         Stream<Integer> heirs = goal.contains(self)
                 ? goal.stream().limit(1)

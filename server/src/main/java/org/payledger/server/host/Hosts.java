@@ -56,6 +56,11 @@ public final class Hosts implements AutoCloseable {
         return open.values();
     }
 
+    /** See {@link Consensus#found(int, List, boolean)}. */
+    public void found(int shard, List<Integer> founders, boolean firstTime) throws IOException {
+        consensus.found(shard, founders, firstTime);
+    }
+
     /** Starts a replica from whatever is on disk. */
     public ShardHost open(int shard, LedgerRules rules, SlotMap genesis, Supplier<List<Integer>> holders) {
         var state = new ShardState(storage, directory.store(shard), store -> new Shard(shard, rules, genesis, store));

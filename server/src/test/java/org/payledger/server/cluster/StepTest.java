@@ -51,6 +51,35 @@ class StepTest {
     }
 
     @Test
+    void removesALostVoterBeforeItsSuccessorJoins() {
+        List<Integer> voters = List.of(0, 1, 2);
+        var placement = new Placement(voters, null, List.of(0, 1, 3));
+        var copy = new Step.Publish(new Placement(voters, 3, placement.goal()));
+        ClusterMap map = SIX.dead(2).with(0, placement);
+        assertThat(Step.next(map, 0, 0, voters, node -> node != 2, node -> node != 2)).contains(new Step.Remove(2));
+        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true)).contains(copy);
+        assertThat(Step.next(map, 0, 0, voters, node -> node != 2, node -> node == 0)).contains(copy);
+        assertThat(Step.next(SIX.with(0, placement), 0, 0, voters, node -> node != 2, node -> node != 2))
+                .contains(copy);
+    }
+
+    @Test
+    void aNewShardIsCompleteOnceEveryFounderThatStaysHasCaughtUp() {
+        List<Integer> founders = List.of(0, 1, 2);
+        ClusterMap map = SIX.withShards(5).with(4, Placement.founding(founders));
+        assertThat(map.isFounding(4)).isTrue();
+        assertThat(map.with(0, Placement.founding(founders)).isFounding(0)).as("a shard with slots").isFalse();
+        assertThat(Step.next(map, 4, 0, founders, _ -> true, node -> node != 1)).isEmpty();
+        assertThat(Step.next(map, 4, 0, founders, _ -> true, _ -> true))
+                .contains(new Step.Publish(new Placement(founders, null, founders)));
+
+        List<Integer> without1 = List.of(0, 3, 2);
+        map = map.with(4, new Placement(List.of(0, 1), 2, without1));
+        assertThat(Step.next(map, 4, 0, founders, node -> node != 1, node -> node != 1))
+                .contains(new Step.Publish(new Placement(founders, null, without1)));
+    }
+
+    @Test
     void copiesOneShardAtATimeToANode() {
         List<Integer> voters = List.of(0, 1, 2);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));
