@@ -33,7 +33,8 @@ final class ImpatientNode extends NodeImpl {
     void stand(long term) {
         String self = getServerId().toString();
         handleTimeoutNowRequest(
-                TimeoutNowRequest.newBuilder().setGroupId(getGroupId()).setServerId(self).setPeerId(self).setTerm(term).build(),
+                TimeoutNowRequest.newBuilder().setGroupId(getGroupId()).setServerId(self).setPeerId(self).setTerm(term)
+                        .build(),
                 new RpcRequestClosure(null) {
                     @Override
                     public void sendResponse(Message unheard) {}

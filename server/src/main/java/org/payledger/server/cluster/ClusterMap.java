@@ -84,7 +84,8 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     boolean isFounding(int shard) {
         Placement placement = placements.get(shard);
         return placement.members().size() < replicas && placement.holders().size() == replicas
-                && SlotMove.counts(slots, placements.size())[shard] == 0 && (moving == null || moving.target() != shard);
+                && SlotMove.counts(slots, placements.size())[shard] == 0
+                && (moving == null || moving.target() != shard);
     }
 
     /** Whether no node is joining or leaving, and every replica and slot is where it should be. */

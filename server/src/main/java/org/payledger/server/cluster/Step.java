@@ -59,7 +59,8 @@ sealed interface Step {
             // Beside a lost voter a fourth would be needed for every majority, and could not be removed if it failed.
             Optional<Integer> lost = surplus.filter(other -> voters.size() == goal.size() && restAreFit
                     && !answering.test(other) && map.member(other).state() != Member.State.ACTIVE);
-            return Optional.of(lost.<Step>map(Remove::new).orElse(new Publish(new Placement(now.members(), node, goal))));
+            return Optional
+                    .of(lost.<Step>map(Remove::new).orElse(new Publish(new Placement(now.members(), node, goal))));
         }
         Stream<Integer> heirs = goal.contains(self)
                 ? goal.stream().limit(1)
