@@ -5,38 +5,26 @@ import java.util.ArrayList;
 import java.util.List;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Statement;
-import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.Money;
-import org.payledger.tools.cli.Output;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code payledger statement}. */
 @Command(name = "statement", description = "List an account's entries, oldest first, with a running balance.")
-public final class StatementCommand implements Runnable {
+public final class StatementCommand extends ListCommand {
     @Parameters(paramLabel = "ACCOUNT")
     private String account;
-
-    @Mixin
-    private Window window;
-
-    @Mixin
-    private ClusterOptions cluster;
-
-    @Mixin
-    private Output output;
 
     @Override
     public void run() {
         LedgerClient client = cluster.client();
         String currency = ShowCommand.found(client.account(account), "account", account).currency();
-        Statement whole = client.statement(account, window.from, window.to);
-        List<Statement.Line> lines = window.take(whole.entries(), output);
+        Statement whole = client.statement(account, from, to);
+        List<Statement.Line> lines = take(whole.entries());
 
         var rows = new ArrayList<List<Object>>();
         BigInteger balance = whole.openingBalance();
-        rows.add(List.of(window.from == null ? "" : window.from, "(start)", "", "", Money.format(balance, currency)));
+        rows.add(List.of(from == null ? "" : from, "(start)", "", "", Money.format(balance, currency)));
         for (Statement.Line line : lines) {
             balance = balance.add(BigInteger.valueOf(line.amount()));
             rows.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
