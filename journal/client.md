@@ -45,7 +45,11 @@ In 0.1.0 they waited out the attempt's 4 s. The key makes a second copy safe, so
 | Ask the node's `/health` first | One more round trip, and one more timeout to choose |
 | **A copy when the node has answered nothing at all for 250 ms** | Chosen. An overloaded node keeps answering, if only with 429 |
 
-Only the last was built. The first attempt is not cancelled, so a wrong guess costs one replay. A new JVM can spend
+Only the last was built. With 100 payments a second to three local nodes on two cores, and each node in turn stopped by
+SIGSTOP, the longest wait was 4,032, 4,095 and 4,025 ms with the 0.1.0 client, and 318, 262 and 260 ms at be6a37e,
+alternately. Every balance was right.
+
+The first attempt is not cancelled, so a wrong guess costs one replay. A new JVM can spend
 250 ms on its first connection, and a command would then report its own payment as replayed; so the limit is 1 s until
 some node has answered. A 401 for one copy is no refusal while the other may have been applied.
 
