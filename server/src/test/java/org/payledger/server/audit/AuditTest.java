@@ -36,7 +36,6 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
-import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.AccountRow;
