@@ -23,6 +23,8 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.storage.DurableStore;
+import java.util.function.BiConsumer;
+import org.payledger.ledger.store.Store;
 import org.payledger.storage.files.Disk;
 
 /** Feeds one real shard the log entries that a cluster would, and checks every reply. */
@@ -37,6 +39,7 @@ final class ShardDriver {
     private record Request(KeyHash key, Digest fingerprint, Order.Payment order) {}
 
     long nowMicros;
+    BiConsumer<Long, byte[]> applied = (_, _) -> {};
     private final DurableStore store;
     private final Path checkpoints;
     private final int customers;
@@ -47,10 +50,14 @@ final class ShardDriver {
     private long uncheckpointed;
 
     ShardDriver(DurableStore store, Path checkpoints, int customers) {
+        this(store, store, checkpoints, customers);
+    }
+
+    ShardDriver(DurableStore store, Store front, Path checkpoints, int customers) {
         this.store = store;
         this.checkpoints = checkpoints;
         this.customers = customers;
-        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store);
+        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), front);
         nowMicros = Math.max(1_800_000_000_000_000L, shard.status().clock());
     }
 
@@ -96,7 +103,7 @@ final class ShardDriver {
         return checkpoint;
     }
 
-    private List<Reply.Posted> submit(long firstNumber, int count, boolean replayed) {
+    List<Reply.Posted> submit(long firstNumber, int count, boolean replayed) {
         List<Request> requests = new ArrayList<>();
         List<Command> commands = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -132,8 +139,10 @@ final class ShardDriver {
         Frames.start(frame);
         commands.forEach(command -> Frames.COMMANDS.write(frame, command));
         shard.begin(nowMicros, new Stopwatch(1, nowMicros));
-        Decoder in = new Decoder(shard.apply(Frames.finish(frame, 0), true));
+        byte[] entry = Frames.finish(frame, 0);
+        Decoder in = new Decoder(shard.apply(entry, true));
         shard.end();
+        applied.accept(nowMicros, entry);
         Frames.open(in);
         List<Reply> replies = new ArrayList<>();
         while (in.hasMore())
