@@ -1,7 +1,6 @@
 package org.payledger.ledger.codec;
 
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
 
 /**
  * Encodes one record type, or a sealed interface of {@link Tag}ged records. Components may be {@code long},
@@ -20,8 +19,9 @@ public final class Codec<T> {
     private final MethodHandle reader;
 
     Codec(Handles handles) {
-        writer = handles.writer().asType(MethodType.methodType(void.class, Encoder.class, Object.class));
-        reader = handles.reader().asType(MethodType.methodType(Object.class, Decoder.class));
+        Handles erased = handles.erased();
+        writer = erased.writer();
+        reader = erased.reader();
     }
 
     @SuppressWarnings("unchecked")

@@ -6,45 +6,48 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The encodings that involve a choice or a loop. */
+/**
+ * The encodings that involve a choice or a loop. The JIT trusts a record's fields not to change, and so inlines the
+ * {@linkplain Handles#erased erased} handles that they hold.
+ */
 interface Composite {
-    void write(Encoder out, Object value);
+    void write(Encoder out, Object value) throws Throwable;
 
     @Nullable
-    Object read(Decoder in);
+    Object read(Decoder in) throws Throwable;
 
     /** A presence byte, then the value. */
-    record OfNullable(Codec<Object> present) implements Composite {
+    record OfNullable(Handles present) implements Composite {
         @Override
-        public void write(Encoder out, @Nullable Object value) {
+        public void write(Encoder out, @Nullable Object value) throws Throwable {
             out.writeBoolean(value != null);
-            if (value != null) present.write(out, value);
+            if (value != null) present.writer().invokeExact(out, value);
         }
 
         @Override
-        public @Nullable Object read(Decoder in) {
-            return in.readBoolean() ? present.read(in) : null;
+        public @Nullable Object read(Decoder in) throws Throwable {
+            return in.readBoolean() ? (Object) present.reader().invokeExact(in) : null;
         }
     }
 
     /** A count, then the elements. */
-    record OfList(Codec<Object> element) implements Composite {
+    record OfList(Handles element) implements Composite {
         @Override
-        public void write(Encoder out, Object value) {
+        public void write(Encoder out, Object value) throws Throwable {
             List<?> list = (List<?>) value;
             out.writeInt(list.size());
             for (int i = 0; i < list.size(); i++) {
-                element.write(out, list.get(i));
+                element.writer().invokeExact(out, (Object) list.get(i));
             }
         }
 
         @Override
-        public Object read(Decoder in) {
+        public Object read(Decoder in) throws Throwable {
             int size = in.readLength();
             if (size == 0) return List.of();
             Object[] elements = new Object[size];
             for (int i = 0; i < size; i++) {
-                elements[i] = element.read(in);
+                elements[i] = (Object) element.reader().invokeExact(in);
             }
             return List.of(elements);
         }

@@ -2,10 +2,14 @@ package org.payledger.ledger.codec;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /** Reads what an {@link Encoder} wrote. Any other input throws {@link MalformedException}. */
 public final class Decoder {
+    /** Half of all text is a currency's three capitals, which are made once. Threads that race make equal strings. */
+    private static final @Nullable String[] CODES = new String[1 << 15];
+
     private final byte[] bytes;
     private int at;
 
@@ -34,11 +38,34 @@ public final class Decoder {
     }
 
     public long readLong() {
+        long value = readUnsigned();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** Lengths of two to eight bytes take no branch of their own, since the processor could not predict it. */
+    private long readUnsigned() {
+        int from = at;
+        if (from > bytes.length - Long.BYTES) return readBytewise();
+        long word = (long) Encoder.VARINTS.get(bytes, from);
+        if ((byte) word >= 0) {
+            at = from + 1;
+            return word & 0x7F;
+        }
+        long ends = ~word & Encoder.CONTINUATIONS;
+        if (ends == 0) return readBytewise();
+        at = from + (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
+        word &= ends ^ (ends - 1);
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
+    }
+
+    private long readBytewise() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = readByte();
             value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) return (value >>> 1) ^ -(value & 1);
+            if (next < 0x80) return value;
         }
         throw new MalformedException("a varint of more than ten bytes");
     }
@@ -63,7 +90,21 @@ public final class Decoder {
 
     public String readString() {
         int length = readLength();
-        return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+        int from = skip(length);
+        int code = length == 3 ? codeAt(from) : -1;
+        String text = code < 0 ? null : CODES[code];
+        if (text != null) return text;
+        text = new String(bytes, from, length, StandardCharsets.UTF_8);
+        if (code >= 0) CODES[code] = text;
+        return text;
+    }
+
+    /** The place in {@link #CODES} of three bytes, or -1 if they have none. */
+    private int codeAt(int from) {
+        int first = bytes[from] - '@';
+        int second = bytes[from + 1] - '@';
+        int third = bytes[from + 2] - '@';
+        return (first | second | third) >>> 5 == 0 ? first << 10 | second << 5 | third : -1;
     }
 
     public byte[] readBytes() {

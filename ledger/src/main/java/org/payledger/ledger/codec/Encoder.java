@@ -9,6 +9,9 @@ import java.util.Arrays;
 /** A growing buffer of encoded values. */
 public final class Encoder {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle VARINTS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /** In each byte of a varint, the bit that says that another follows. */
+    static final long CONTINUATIONS = 0x8080_8080_8080_8080L;
     private static final int SMALL_BITS = 62;
 
     private byte[] bytes;
@@ -46,6 +49,22 @@ public final class Encoder {
     public void writeLong(long value) {
         reserve(10);
         long rest = (value << 1) ^ (value >> 63);
+        if (rest >>> 7 == 0) {
+            bytes[size++] = (byte) rest;
+        } else if (rest >>> 56 == 0) {
+            long word = (rest & 0x0FFF_FFFFL) | (rest << 4 & 0x0FFF_FFFF_0000_0000L);
+            word = (word & 0x0000_3FFF_0000_3FFFL) | (word << 2 & 0x3FFF_0000_3FFF_0000L);
+            word = (word & 0x007F_007F_007F_007FL) | (word << 1 & 0x7F00_7F00_7F00_7F00L);
+            int unusedBytes = Long.numberOfLeadingZeros(word) >>> 3;
+            VARINTS.set(bytes, size, word | CONTINUATIONS >>> (Byte.SIZE * (unusedBytes + 1)));
+            size += Long.BYTES - unusedBytes;
+        } else {
+            writeBytewise(rest);
+        }
+    }
+
+    private void writeBytewise(long value) {
+        long rest = value;
         int at = size;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
             bytes[at++] = (byte) (rest | 0x80);
@@ -75,18 +94,23 @@ public final class Encoder {
         int length = value.length();
         writeInt(length);
         reserve(length);
-        // Nearly all text is ASCII, which needs no array of its own.
-        int bits = 0;
-        for (int i = 0; i < length; i++) {
-            char next = value.charAt(i);
-            bits |= next;
-            bytes[size + i] = (byte) next;
-        }
-        size += length;
-        if (bits >= 0x80) {
+        if (copyAscii(value, bytes, size)) {
+            size += length;
+        } else {
             size = start;
             writeBytes(value.getBytes(StandardCharsets.UTF_8));
         }
+    }
+
+    /** Copies a byte for each character, and says whether that is the text's UTF-8, as it nearly always is. */
+    public static boolean copyAscii(String text, byte[] into, int offset) {
+        int bits = 0;
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            bits |= next;
+            into[offset + i] = (byte) next;
+        }
+        return bits < 0x80;
     }
 
     public void writeBytes(byte[] value) {
@@ -97,6 +121,10 @@ public final class Encoder {
     }
 
     private void reserve(int more) {
-        if (bytes.length - size < more) bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + more));
+        if (bytes.length - size < more) grow(more);
+    }
+
+    private void grow(int more) {
+        bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, size + more));
     }
 }

@@ -37,13 +37,13 @@ record Handles(MethodHandle writer, MethodHandle reader) {
     private static Handles of(AnnotatedType annotated) throws ReflectiveOperationException {
         Handles plain;
         if (annotated instanceof AnnotatedParameterizedType list) {
-            plain = composite(new Composite.OfList(new Codec<>(of(list.getAnnotatedActualTypeArguments()[0]))),
+            plain = composite(new Composite.OfList(of(list.getAnnotatedActualTypeArguments()[0]).erased()),
                     List.class);
         } else {
             plain = of((Class<?>) annotated.getType());
         }
         if (!annotated.isAnnotationPresent(Nullable.class)) return plain;
-        return composite(new Composite.OfNullable(new Codec<>(plain)), plain.reader.type().returnType());
+        return composite(new Composite.OfNullable(plain.erased()), plain.reader.type().returnType());
     }
 
     private static Handles scalar(String name, Class<?> type) throws ReflectiveOperationException {
@@ -79,6 +79,11 @@ record Handles(MethodHandle writer, MethodHandle reader) {
                 inside.findConstructor(type, MethodType.methodType(void.class, types)), 0, readers);
         return new Handles(writer, MethodHandles.permuteArguments(reader, MethodType.methodType(type, Decoder.class),
                 new int[components.length]));
+    }
+
+    /** The same handles, for values of type {@code Object}. */
+    Handles erased() {
+        return as(Object.class);
     }
 
     private Handles as(Class<?> type) {

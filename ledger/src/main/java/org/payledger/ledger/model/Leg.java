@@ -7,6 +7,7 @@ public record Leg(String account, String currency, long amount) {
     /** Whether the legs sum to zero in each currency. */
     public static boolean balanced(List<Leg> legs) {
         for (int i = 0; i < legs.size(); i++) {
+            if (i > 0 && legs.get(i).currency.equals(legs.get(i - 1).currency)) continue;
             long net = 0;
             for (int j = 0; j < legs.size(); j++) {
                 Leg other = legs.get(j);

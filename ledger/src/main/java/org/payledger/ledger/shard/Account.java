@@ -21,7 +21,10 @@ final class Account {
     int unmarked;
 
     /** What the store holds; null for a new part. */
-    final @Nullable AccountRow stored;
+    @Nullable
+    AccountRow stored;
+    /** Whether it has been handed out since it was last saved, and so may have changed. */
+    boolean inUse = true;
 
     Account(String id, byte[] key, AccountRow row, boolean isStored) {
         this.id = id;

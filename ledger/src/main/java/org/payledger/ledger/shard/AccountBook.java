@@ -20,7 +20,7 @@ import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Loads this shard's parts of accounts, and stores each once per log entry, however often it was posted to. */
+/** Loads this shard's parts of accounts, and stores each at most twice per log entry, however often it was posted to. */
 final class AccountBook {
     final Rows<AccountRow> rows;
 
@@ -28,6 +28,11 @@ final class AccountBook {
     private final Header header;
     private final Territory territory;
     private Map<String, Account> loaded = new LinkedHashMap<>();
+    /** Those loaded since {@link #saveFresh}. */
+    private final List<Account> fresh = new ArrayList<>();
+    /** Those used again after it had saved them. */
+    private final List<Account> reused = new ArrayList<>();
+    private boolean debtorSaved;
 
     AccountBook(Store store, Header header, Territory territory) {
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
@@ -39,7 +44,11 @@ final class AccountBook {
     @Nullable
     Account find(String id) {
         Account account = loaded.get(id);
-        if (account != null) return account;
+        if (account != null) {
+            if (!account.inUse) reused.add(account);
+            account.inUse = true;
+            return account;
+        }
         byte[] key = RowKeys.account(id);
         AccountRow row = rows.get(key);
         return row == null ? null : keep(new Account(id, key, row, true));
@@ -112,32 +121,56 @@ final class AccountBook {
 
     /** The loaded accounts that have debt. */
     List<Account> debtors() {
-        List<Account> debtors = new ArrayList<>();
-        for (Account account : loaded.values()) {
-            if (account.debt().signum() > 0) debtors.add(account);
-        }
-        return debtors;
+        saveAll(fresh);
+        saveAll(reused);
+        return debtorSaved
+                ? loaded.keySet().stream().map(this::get).filter(account -> account.debt().signum() > 0).toList()
+                : List.of();
+    }
+
+    /**
+     * Saves the accounts that were loaded since the last call, while they are still in the processor's cache. Most are
+     * not used again. No caller may hold an account across this.
+     */
+    void saveFresh() {
+        saveAll(fresh);
     }
 
     void save() {
-        for (Account account : loaded.values()) {
-            AccountRow row = account.row();
-            if (row.equals(account.stored)) continue;
-            Checks.invariant(account.kind.unlimited() || account.rights().signum() >= 0, "no overdraft", account.id);
-            Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
-            header.addToTotal(account.currency, account.sums.balance().subtract(before));
-            rows.put(account.key, row);
-        }
+        saveAll(fresh);
+        saveAll(reused);
         forget();
     }
 
     void forget() {
         // Clearing would cost every small entry and read as much as the largest one so far.
-        if (!loaded.isEmpty()) loaded = new LinkedHashMap<>();
+        if (!loaded.isEmpty()) loaded = LinkedHashMap.newLinkedHashMap(loaded.size());
+        fresh.clear();
+        reused.clear();
+        debtorSaved = false;
+    }
+
+    private void saveAll(List<Account> accounts) {
+        for (int i = 0; i < accounts.size(); i++)
+            save(accounts.get(i));
+        accounts.clear();
+    }
+
+    private void save(Account account) {
+        account.inUse = false;
+        debtorSaved |= account.debt().signum() > 0;
+        AccountRow row = account.row();
+        if (row.equals(account.stored)) return;
+        Checks.invariant(account.kind.unlimited() || account.rights().signum() >= 0, "no overdraft", account.id);
+        Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
+        header.addToTotal(account.currency, account.sums.balance().subtract(before));
+        rows.put(account.key, row);
+        account.stored = row;
     }
 
     private Account keep(Account account) {
         loaded.put(account.id, account);
+        fresh.add(account);
         return account;
     }
 }

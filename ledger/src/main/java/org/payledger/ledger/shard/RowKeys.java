@@ -7,6 +7,7 @@ import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.protocol.Move;
 
 /** The keys of each table's rows. They are big-endian, so that byte order is numeric order. */
@@ -33,8 +34,10 @@ public final class RowKeys {
     }
 
     static byte[] account(int slot, String id) {
-        byte[] name = id.getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(2 + name.length).putChar((char) slot).put(name).array();
+        byte[] key = new byte[2 + id.length()];
+        key[0] = (byte) (slot >>> Byte.SIZE);
+        key[1] = (byte) slot;
+        return Encoder.copyAscii(id, key, 2) ? key : concat(slot(slot), id.getBytes(StandardCharsets.UTF_8));
     }
 
     public static String accountOf(byte[] key) {

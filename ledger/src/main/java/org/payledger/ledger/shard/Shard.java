@@ -120,6 +120,7 @@ public final class Shard {
                 Reply answer = resends.next(apply(command));
                 if (reply && replies.size() < Frames.FULL_REPLY_BYTES) Frames.REPLIES.write(replies, answer);
             }
+            book.saveFresh();
         }
         return reply ? Frames.finish(replies, header.clock) : NO_REPLY;
     }

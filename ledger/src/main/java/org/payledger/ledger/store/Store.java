@@ -1,15 +1,11 @@
 package org.payledger.ledger.store;
 
-import java.util.List;
 
 /** One replica's state. Reads see every earlier write. The store may keep the arrays that it is given. */
 public interface Store extends StoreReader {
     void put(Table table, byte[] key, byte[] value);
 
     void delete(Table table, byte[] key);
-
-    /** Says that these rows will be read soon, so that the store can wait for memory once and not once for each. */
-    default void prefetch(Table table, List<byte[]> keys) {}
 
     /** Appends a journal record, kept for ever, and returns its position. */
     long append(byte[] record);

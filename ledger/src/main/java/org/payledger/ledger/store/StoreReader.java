@@ -1,5 +1,6 @@
 package org.payledger.ledger.store;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reading half of a {@link Store}. Damage is thrown, never returned. Callers do not change returned arrays. */
@@ -12,6 +13,9 @@ public interface StoreReader {
     }
 
     byte @Nullable [] get(Table table, byte[] key);
+
+    /** Says that these rows will be read soon, so that the store can wait for memory once and not once for each. */
+    default void prefetch(Table table, List<byte[]> keys) {}
 
     /** Visits the rows whose key is at least {@code from}, in unsigned byte order, until the visitor stops. */
     void scan(Table table, byte[] from, RowVisitor visitor);

@@ -41,6 +41,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.Ageing;
 import org.payledger.ledger.shard.Header;
+import java.nio.ByteBuffer;
 import org.payledger.ledger.shard.KeyResult;
 
 final class CodecTest {
@@ -76,6 +77,24 @@ final class CodecTest {
         assertThat(one.compareTo(other)).isEqualTo(big.compareTo(other.toBigInteger()));
         assertThat(one.signum()).isEqualTo(big.signum());
         assertThat(Codec.of(Exact.class).encode(one)[0] == 2).as("the long form").isEqualTo(big.bitLength() > 62);
+    }
+
+    @Test
+    void varintsOfEveryLengthAreTheSameWhateverFollowsThem() {
+        for (int bits = 0; bits < Long.SIZE; bits++) {
+            for (long value : new long[]{1L << bits, (1L << bits) - 1, -1L << bits, 0x5A3C96E1_78D24B0FL >> bits}) {
+                Encoder bytewise = new Encoder(0);
+                long rest = (value << 1) ^ (value >> 63);
+                for (; rest >>> 7 != 0; rest >>>= 7)
+                    bytewise.writeByte((int) rest | 0x80);
+                bytewise.writeByte((int) rest);
+                byte[] expected = bytewise.take();
+                assertThat(Codec.of(Long.class).encode(value)).isEqualTo(expected);
+                assertThat(Codec.of(Long.class).decode(expected)).isEqualTo(value);
+                Decoder followed = new Decoder(ByteBuffer.allocate(expected.length + 8).put(expected).putLong(-1).array());
+                assertThat(List.of(followed.readLong(), followed.readFixed())).containsExactly(value, -1L);
+            }
+        }
     }
 
     @Test

@@ -88,14 +88,14 @@ final class Entries {
         return true;
     }
 
-    /** Loads the first two cache lines of some entries. */
+    /** Loads the first hundred bytes of some entries. */
     void prefetch(int[] addresses, int from, int to) {
         byte[][] all = chunks;
         long sum = 0;
         for (int i = from; i < to; i++) {
             byte[] chunk = all[addresses[i] >>> OFFSET_BITS];
             int at = offset(addresses[i]);
-            sum += chunk[at] + chunk[Math.min(at + 64, ChunkPool.CHUNK_BYTES - 1)];
+            sum += chunk[at] + chunk[(at + 48) & (ChunkPool.CHUNK_BYTES - 1)] + chunk[(at + 96) & (ChunkPool.CHUNK_BYTES - 1)];
         }
         Prefetch.keep(sum);
     }

@@ -45,8 +45,7 @@ final class LsmStore implements DurableStore {
 
     @Override
     public void prefetch(Table table, List<byte[]> keys) {
-        forest.reader.requireOpen();
-        forest.reader.trees[table.ordinal()].prefetch(keys);
+        forest.reader.prefetch(table, keys);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
+import java.util.List;
 import org.payledger.storage.StoreView;
 
 /** Reads all of a store's trees. The store reads through one too, whose fields it keeps up to date. */
@@ -32,6 +33,12 @@ final class LsmView implements StoreView {
         requireOpen();
         Row row = trees[table.ordinal()].find(key);
         return row == null || row.deleted() ? null : row.copyValue();
+    }
+
+    @Override
+    public void prefetch(Table table, List<byte[]> keys) {
+        requireOpen();
+        trees[table.ordinal()].prefetch(keys);
     }
 
     @Override

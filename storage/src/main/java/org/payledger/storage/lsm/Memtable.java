@@ -25,7 +25,6 @@ final class Memtable extends Counted {
 
     final Entries entries;
     final KeyOrder order;
-    private final int[] prefetched = new int[Prefetch.ROWS];
     private final AtomicInteger pins = new AtomicInteger();
     /** Each holds 32 bits of the key's hash, whose highest bits choose its place, above its newest version's address. */
     private volatile long[] slots;
@@ -93,11 +92,12 @@ final class Memtable extends Counted {
     }
 
     /**
-     * Loads the slots of some hashes, and the entries that they seem to lead to. Only the writer may call this.
+     * Loads the slots of some hashes, and the entries that they seem to lead to.
      *
+     * @param prefetched scratch space, as long as the hashes
      * @return how many hashes lead to none; these are moved to the front
      */
-    int prefetch(long[] hashes, int count, long lowestKeyPrefix) {
+    int prefetch(long[] hashes, int count, long lowestKeyPrefix, int[] prefetched) {
         if (lowestKeyPrefix > highestPrefix) return count;
         long[] table = slots;
         long sum = 0;
@@ -108,11 +108,14 @@ final class Memtable extends Counted {
         for (int i = 0; i < count; i++) {
             int tag = tag(hashes[i]);
             int at = home(table, tag);
-            while (table[at] != 0 && (int) (table[at] >>> Integer.SIZE) != tag)
+            long slot = (long) SLOTS.getAcquire(table, at);
+            while (slot != 0 && (int) (slot >>> Integer.SIZE) != tag) {
                 at = (at + 1) & (table.length - 1);
-            if (table[at] == 0) hashes[missing++] = hashes[i];
+                slot = (long) SLOTS.getAcquire(table, at);
+            }
+            if (slot == 0) hashes[missing++] = hashes[i];
             else
-                prefetched[i - missing] = (int) table[at];
+                prefetched[i - missing] = (int) slot;
         }
         entries.prefetch(prefetched, 0, count - missing);
         return missing;

@@ -36,6 +36,7 @@ final class RowCache {
         Row row = new Row();
         Row found = new Row();
         long[] hashes = new long[Prefetch.ROWS];
+        int[] addresses = new int[Prefetch.ROWS];
         List<Probe> probes = new ArrayList<>();
         for (int from = 0; from < mark.keys() && (fromFlush || hasRoom()); from += Prefetch.ROWS) {
             int count = Math.min(Prefetch.ROWS, mark.keys() - from);
@@ -45,7 +46,7 @@ final class RowCache {
                 probes.add(new Probe(row.copyKey()));
                 hashes[i] = probes.get(i).hash;
             }
-            rows.prefetch(hashes, count, Long.MIN_VALUE);
+            rows.prefetch(hashes, count, Long.MIN_VALUE, addresses);
             for (int i = 0; i < count; i++) {
                 source.point(row, mark.firstVersions()[from + i], mark.end());
                 if (!fromFlush && (row.deleted() || rows.find(probes.get(i), Memtable.LATEST, found))) continue;

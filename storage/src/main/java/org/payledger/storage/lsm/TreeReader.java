@@ -12,6 +12,7 @@ final class TreeReader {
     private final Layers layers;
     private final Row row = new Row();
     private final long[] hashes = new long[Prefetch.ROWS];
+    private final int[] addresses = new int[Prefetch.ROWS];
     private @Nullable RunCursor cursor;
 
     private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Layers layers) {
@@ -64,10 +65,10 @@ final class TreeReader {
             lowest = Math.min(lowest, Bytes.prefix(key, 0, key.length));
         }
         // A key beyond the active memtable's range is about to be written there.
-        count = active.prefetch(hashes, count, Long.MIN_VALUE);
+        count = active.prefetch(hashes, count, Long.MIN_VALUE, addresses);
         for (int i = 0; i < layers.frozen.size(); i++)
-            count = layers.frozen.get(i).prefetch(hashes, count, lowest);
-        if (layers.cache != null) count = layers.cache.prefetch(hashes, count, lowest);
+            count = layers.frozen.get(i).prefetch(hashes, count, lowest, addresses);
+        if (layers.cache != null) count = layers.cache.prefetch(hashes, count, lowest, addresses);
         for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++) {
             layers.runs[i].filter.prefetch(hashes, count);
         }
