@@ -2,8 +2,8 @@ package org.payledger.ledger.codec;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what an {@link Encoder} wrote. Any other input throws {@link MalformedException}. */
 public final class Decoder {

@@ -3,11 +3,11 @@ package org.payledger.ledger.shard;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.protocol.Move;
 
 /** The keys of each table's rows. They are big-endian, so that byte order is numeric order. */

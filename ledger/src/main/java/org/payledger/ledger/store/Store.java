@@ -1,6 +1,5 @@
 package org.payledger.ledger.store;
 
-
 /** One replica's state. Reads see every earlier write. The store may keep the arrays that it is given. */
 public interface Store extends StoreReader {
     void put(Table table, byte[] key, byte[] value);

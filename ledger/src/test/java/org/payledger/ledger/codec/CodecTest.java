@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -41,7 +42,6 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.Ageing;
 import org.payledger.ledger.shard.Header;
-import java.nio.ByteBuffer;
 import org.payledger.ledger.shard.KeyResult;
 
 final class CodecTest {
@@ -91,7 +91,8 @@ final class CodecTest {
                 byte[] expected = bytewise.take();
                 assertThat(Codec.of(Long.class).encode(value)).isEqualTo(expected);
                 assertThat(Codec.of(Long.class).decode(expected)).isEqualTo(value);
-                Decoder followed = new Decoder(ByteBuffer.allocate(expected.length + 8).put(expected).putLong(-1).array());
+                Decoder followed = new Decoder(
+                        ByteBuffer.allocate(expected.length + 8).put(expected).putLong(-1).array());
                 assertThat(List.of(followed.readLong(), followed.readFixed())).containsExactly(value, -1L);
             }
         }

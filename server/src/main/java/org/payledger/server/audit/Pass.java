@@ -26,7 +26,7 @@ final class Pass {
 
     private final Findings findings;
     private final Rights rights;
-    private final Sketch sketch = new Sketch();
+    private final Sketch sketch = new Sketch(SlotMap.SLOTS);
     private final Sweep sweep;
     private final JournalReader first;
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);

@@ -30,8 +30,11 @@ public interface Site {
     /** The local replica's state between two log entries. Fails unless it is caught up. */
     CompletableFuture<StoreView> view(int shard);
 
-    /** Some of the account rows that the local store has returned since the last call: keys and rows in turn. */
-    byte[] rowsRead(int shard);
+    /**
+     * The account rows that the local store has replaced since the last call and up to a view's last position, or only
+     * some of them. Each array holds keys and rows in turn, oldest first. A new account's row is empty.
+     */
+    List<byte[]> replacedRows(int shard, long position);
 
     /** Stops the local replica, so that it is repaired from its peers. */
     void halt(int shard, DamagedStore cause);

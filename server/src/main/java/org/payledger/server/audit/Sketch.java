@@ -12,22 +12,54 @@ import org.payledger.ledger.shard.AccountRow;
  */
 final class Sketch implements Figure.Sink {
     private final long seed = new SecureRandom().nextLong();
-    private final WideSums bySlot = new WideSums(SlotMap.SLOTS);
+    private final WideSums bySlot;
+    private final int slots;
+    /** An entry adds to two figures, one after the other. */
+    private String lastAccount = "";
+    private String lastCurrency = "";
+    private long lastHash;
+    private int lastSlot;
+
+    /** @param slots all of the slot map's, or 1 for a single sum */
+    Sketch(int slots) {
+        this.slots = slots;
+        bySlot = new WideSums(slots);
+    }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public void add(String account, String currency, Figure figure, long amount) {
-        bySlot.addProduct(SlotMap.slotOf(account), weight(hash(account, currency), figure), amount);
+        if (account != lastAccount || currency != lastCurrency) {
+            lastAccount = account;
+            lastCurrency = currency;
+            lastHash = hash(account, currency);
+            lastSlot = slots == 1 ? 0 : SlotMap.slotOf(account);
+        }
+        bySlot.addProduct(lastSlot, weight(lastHash, figure), amount);
+    }
+
+    /** Adds a row as the journal before it would have. */
+    void add(int slot, String account, AccountRow row) {
+        add(slot, account, row, 1);
     }
 
     void subtract(int slot, String account, AccountRow row) {
+        add(slot, account, row, -1);
+    }
+
+    private void add(int slot, String account, AccountRow row, int sign) {
         long hash = hash(account, row.currency());
-        for (Figure figure : Figure.ALL) {
-            bySlot.addProduct(slot, -weight(hash, figure), figure.in(row));
-        }
+        for (Figure figure : Figure.ALL)
+            bySlot.addProduct(slot, sign * weight(hash, figure), figure.in(row));
     }
 
     boolean agrees(int slot) {
         return bySlot.isZero(slot);
+    }
+
+    /** Equal for two accounts only by rare chance. */
+    long hash(String account) {
+        return hash(account, "");
     }
 
     private long hash(String account, String currency) {

@@ -15,8 +15,6 @@ final class Tallies implements Figure.Sink {
     static final class Tally {
         final String account;
         private final WideSums sums = new WideSums(Figure.ALL.size());
-        /** The first row that the store was seen to return for it. */
-        byte @Nullable [] firstRead;
         private String currency;
 
         private Tally(String account, String currency) {
@@ -42,14 +40,8 @@ final class Tallies implements Figure.Sink {
         last = tally;
     }
 
-    /** In the order of their first entries, which is about the order in which a store holds their new rows. */
     Collection<Tally> all() {
         return byAccount.values();
-    }
-
-    @Nullable
-    Tally get(String account) {
-        return byAccount.get(account);
     }
 
     @Nullable
@@ -66,7 +58,7 @@ final class Tallies implements Figure.Sink {
     }
 
     /** Null if there is none. */
-    static @Nullable String fault(@Nullable Tally tally, @Nullable AccountRow before, AccountRow after) {
+    private static @Nullable String fault(@Nullable Tally tally, @Nullable AccountRow before, AccountRow after) {
         if (tally != null && !tally.currency.equals(after.currency())) {
             return "is in " + after.currency() + ", but its entries are in " + tally.currency;
         }

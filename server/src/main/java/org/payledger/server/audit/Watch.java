@@ -79,19 +79,21 @@ final class Watch implements AutoCloseable {
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
         if (interval != null && fresh > MAX_TALLIED_RECORDS) close();
         boolean leads = site.leads(findings.shard());
-        byte[] rowsRead = leads ? site.rowsRead(findings.shard()) : new byte[0];
-        tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.tallies());
+        List<byte[]> replaced = leads ? site.replacedRows(findings.shard(), view.lastPosition()) : List.of();
+        tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.sink());
         if (broken.isEmpty()) broken = tail.broken();
+        int accounts = 0;
         if (interval != null) {
-            interval.note(rowsRead);
+            replaced.forEach(interval::note);
             if (leads && takenNanos - interval.startNanos() < INTERVAL.toNanos()
-                    && interval.tallies().all().size() < MAX_TALLIED_ACCOUNTS) {
+                    && interval.accounts() < MAX_TALLIED_ACCOUNTS) {
                 return fresh;
             }
-            interval.check(view, rights, findings);
+            interval.check(view, rights);
+            accounts = interval.accounts();
             interval.close();
         }
-        interval = leads ? new Interval(view, takenNanos) : null;
+        interval = leads ? new Interval(view, takenNanos, accounts, findings) : null;
         auditedNanos = takenNanos;
         return fresh;
     }

@@ -21,7 +21,6 @@ import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
-import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.shard.Shard;
@@ -118,9 +117,9 @@ public final class ShardHost {
         return result;
     }
 
-    /** See {@link ReadLog#take}. */
-    public CompletableFuture<Encoder> takeReads() {
-        return locally((_, _) -> state.get().reads().take());
+    /** See {@link ReplacedRows#take}. */
+    public CompletableFuture<List<byte[]>> takeReplacedRows(long position) {
+        return locally((_, _) -> state.get().replaced().take(position));
     }
 
     public StoreUsage usage() {

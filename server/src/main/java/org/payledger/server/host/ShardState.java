@@ -13,7 +13,7 @@ import org.payledger.storage.files.Disk;
 
 /** A replica's ledger and the store under it, which are replaced together. Only the replica's own calls change them. */
 final class ShardState {
-    record Open(Shard shard, DurableStore store, ReadLog reads) {}
+    record Open(Shard shard, DurableStore store, ReplacedRows replaced) {}
 
     private final Storage storage;
     private final Path directory;
@@ -55,8 +55,8 @@ final class ShardState {
         DurableStore store = old == null ? openStore() : old.store();
         try {
             if (checkpoint != null) store.restore(checkpoint);
-            ReadLog reads = new ReadLog(store);
-            open = new Open(shards.apply(reads), store, reads);
+            ReplacedRows replaced = new ReplacedRows(store);
+            open = new Open(shards.apply(replaced), store, replaced);
         } finally {
             if (open == null) store.close();
         }

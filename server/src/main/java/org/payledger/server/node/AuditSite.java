@@ -60,9 +60,9 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
     }
 
     @Override
-    public byte[] rowsRead(int shard) {
+    public List<byte[]> replacedRows(int shard, long position) {
         ShardHost host = hosts.get(shard);
-        return host == null ? new byte[0] : host.takeReads().join().take();
+        return host == null ? List.of() : host.takeReplacedRows(position).join();
     }
 
     @Override

@@ -22,7 +22,7 @@ import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.server.api.MemoryLedger;
-import org.payledger.server.host.ReadLog;
+import org.payledger.server.host.ReplacedRows;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
@@ -43,7 +43,7 @@ final class Rig implements AutoCloseable {
         final Map<Place, byte[]> altered = new ConcurrentHashMap<>();
         final Peers peers = new Peers(this);
         volatile boolean down;
-        private final List<ReadLog> reads = new ArrayList<>();
+        private final List<ReplacedRows> reads = new ArrayList<>();
         private final int number;
         private volatile Handler handler = (_, _, responder) -> responder.refuse("not started");
 
@@ -63,9 +63,9 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-        public byte[] rowsRead(int shard) {
+        public List<byte[]> replacedRows(int shard, long position) {
             synchronized (ledger) {
-                return reads.get(shard).take().take();
+                return reads.get(shard).take(position);
             }
         }
 
@@ -177,7 +177,7 @@ final class Rig implements AutoCloseable {
     Rig(Path directory) {
         ledger = new MemoryLedger(SHARDS, shard -> nodes.stream().map(node -> {
             node.stores.add(storage.open(directory.resolve(node.number + "-" + shard)));
-            node.reads.add(new ReadLog(node.stores.getLast()));
+            node.reads.add(new ReplacedRows(node.stores.getLast()));
             return node.reads.getLast();
         }).toList());
         gateway = ledger.gateway(loop);

@@ -95,7 +95,8 @@ final class Entries {
         for (int i = from; i < to; i++) {
             byte[] chunk = all[addresses[i] >>> OFFSET_BITS];
             int at = offset(addresses[i]);
-            sum += chunk[at] + chunk[(at + 48) & (ChunkPool.CHUNK_BYTES - 1)] + chunk[(at + 96) & (ChunkPool.CHUNK_BYTES - 1)];
+            sum += chunk[at] + chunk[(at + 48) & (ChunkPool.CHUNK_BYTES - 1)]
+                    + chunk[(at + 96) & (ChunkPool.CHUNK_BYTES - 1)];
         }
         Prefetch.keep(sum);
     }

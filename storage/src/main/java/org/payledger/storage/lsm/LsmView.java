@@ -1,10 +1,10 @@
 package org.payledger.storage.lsm;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
-import java.util.List;
 import org.payledger.storage.StoreView;
 
 /** Reads all of a store's trees. The store reads through one too, whose fields it keeps up to date. */

@@ -15,11 +15,11 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
-import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.storage.files.Disk;
 
 /**

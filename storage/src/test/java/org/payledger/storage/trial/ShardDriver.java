@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.AccountDefinition;
@@ -22,9 +23,8 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
-import org.payledger.storage.DurableStore;
-import java.util.function.BiConsumer;
 import org.payledger.ledger.store.Store;
+import org.payledger.storage.DurableStore;
 import org.payledger.storage.files.Disk;
 
 /** Feeds one real shard the log entries that a cluster would, and checks every reply. */
