@@ -26,7 +26,7 @@ public final class RowKeys {
     }
 
     public static int slotOf(byte[] key) {
-        return ByteBuffer.wrap(key).getChar();
+        return (key[0] & 0xFF) << Byte.SIZE | (key[1] & 0xFF);
     }
 
     public static byte[] account(String id) {

@@ -7,9 +7,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 final class ChunkPool {
     static final int CHUNK_BYTES = 1 << 16;
 
+    final IndexPool indexes;
     private final Queue<byte[]> free;
 
     ChunkPool(long maxBytes) {
+        indexes = new IndexPool(maxBytes / 2);
         free = new LinkedBlockingQueue<>(Math.clamp(maxBytes / CHUNK_BYTES, 1, Integer.MAX_VALUE));
     }
 

@@ -22,6 +22,10 @@ final class KeyOrder {
         if (old.length >= count) return old;
         int[] fresh = sorted(addresses, old.length, count);
 
+        if (old.length == 0) {
+            known = fresh;
+            return fresh;
+        }
         int[] merged = new int[count];
         Row row = new Row();
         int taken = 0;
@@ -49,7 +53,7 @@ final class KeyOrder {
     int[] sorted(int[] addresses, int from, int to) {
         long[] items = new long[to - from];
         Arrays.setAll(items, i -> addresses[from + i]);
-        sort(items, 0, items.length, 0);
+        sort(items, 0, items.length, 0, new RadixSort(items.length));
         int[] sorted = new int[items.length];
         Arrays.setAll(sorted, i -> (int) (items[i] & ADDRESS_MASK));
         return sorted;
@@ -70,27 +74,31 @@ final class KeyOrder {
     }
 
     /** Sorts numbers that hold four bytes of the key above the address, and then each tie by the next four bytes. */
-    private void sort(long[] items, int from, int to, int startDepth) {
+    private void sort(long[] items, int from, int to, int startDepth, RadixSort sorter) {
         int depth = startDepth;
-        while (to - from > 1 && !loadDigits(items, from, to, depth))
+        if (to - from < 2) return;
+        long differences = loadDigits(items, from, to, depth);
+        while (differences == 0) {
             depth += Integer.BYTES;
-        Arrays.sort(items, from, to);
+            differences = loadDigits(items, from, to, depth);
+        }
+        sorter.sort(items, from, to, differences);
         for (int start = from, end; start < to; start = end) {
             end = start + 1;
             while (end < to && (items[end] ^ items[start]) >>> Entries.ADDRESS_BITS == 0)
                 end++;
-            if (end - start > 1) sort(items, start, end, depth + Integer.BYTES);
+            if (end - start > 1) sort(items, start, end, depth + Integer.BYTES, sorter);
         }
     }
 
-    /** Returns whether the digits differ. */
-    private boolean loadDigits(long[] items, int from, int to, int depth) {
+    /** Returns the bits in which the digits differ. */
+    private long loadDigits(long[] items, int from, int to, int depth) {
         long differences = 0;
         for (int i = from; i < to; i++) {
             long address = items[i] & ADDRESS_MASK;
             items[i] = entries.digit((int) address, depth) << Entries.ADDRESS_BITS | address;
             differences |= items[i] ^ items[from];
         }
-        return differences >>> Entries.ADDRESS_BITS != 0;
+        return differences & ~ADDRESS_MASK;
     }
 }

@@ -2,7 +2,6 @@ package org.payledger.storage.lsm;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -25,6 +24,7 @@ final class Memtable extends Counted {
 
     final Entries entries;
     final KeyOrder order;
+    private final IndexPool indexes;
     private final AtomicInteger pins = new AtomicInteger();
     /** Each holds 32 bits of the key's hash, whose highest bits choose its place, above its newest version's address. */
     private volatile long[] slots;
@@ -38,13 +38,11 @@ final class Memtable extends Counted {
     Memtable(ChunkPool pool, int expectedKeys) {
         entries = new Entries(pool);
         order = new KeyOrder(entries);
-        slots = new long[2 * Integer.highestOneBit(Math.max(8, expectedKeys + expectedKeys / 2))];
-        firstVersions = new int[capacity(slots)];
-        prefixes = new long[firstVersions.length];
-    }
-
-    private static int capacity(long[] slots) {
-        return slots.length / 4 * 3;
+        indexes = pool.indexes;
+        IndexPool.Index index = indexes.take(2 * Integer.highestOneBit(Math.max(8, expectedKeys + expectedKeys / 2)));
+        slots = index.slots();
+        firstVersions = index.firstVersions();
+        prefixes = index.prefixes();
     }
 
     int keys() {
@@ -129,6 +127,19 @@ final class Memtable extends Counted {
         entries.point(row, newest(hash, row.key, row.keyOffset, row.keyLength, end));
     }
 
+    /** Loads what {@link #point} will need for some first versions. */
+    void prefetch(int[] versions, int from, int to, long[] hashes, int[] prefetched) {
+        entries.prefetch(versions, from, to);
+        Row row = new Row();
+        int replaced = 0;
+        for (int i = from; i < to; i++) {
+            if (!entries.replaced(versions[i])) continue;
+            entries.point(row, versions[i]);
+            hashes[replaced++] = Bytes.hash(row.key, row.keyOffset, row.keyLength);
+        }
+        prefetch(hashes, replaced, Long.MIN_VALUE, prefetched);
+    }
+
     private int newest(long hash, byte[] key, int offset, int length, int end) {
         long[] table = slots;
         int place = place(table, tag(hash), key, offset, length);
@@ -156,8 +167,10 @@ final class Memtable extends Counted {
         return tag >>> (Integer.numberOfLeadingZeros(table.length) + 1);
     }
 
+    /** The old arrays are not recycled, since a reader or a mark may still have them. */
     private void grow() {
-        long[] larger = new long[2 * slots.length];
+        IndexPool.Index index = indexes.take(2 * slots.length);
+        long[] larger = index.slots();
         for (long slot : slots) {
             if (slot == 0) continue;
             int at = home(larger, (int) (slot >>> Integer.SIZE));
@@ -165,8 +178,10 @@ final class Memtable extends Counted {
                 at = (at + 1) & (larger.length - 1);
             larger[at] = slot;
         }
-        firstVersions = Arrays.copyOf(firstVersions, capacity(larger));
-        prefixes = Arrays.copyOf(prefixes, firstVersions.length);
+        System.arraycopy(firstVersions, 0, index.firstVersions(), 0, keys);
+        System.arraycopy(prefixes, 0, index.prefixes(), 0, keys);
+        firstVersions = index.firstVersions();
+        prefixes = index.prefixes();
         slots = larger;
     }
 
@@ -191,5 +206,6 @@ final class Memtable extends Counted {
     @Override
     void dispose() {
         entries.recycle();
+        indexes.give(new IndexPool.Index(slots, firstVersions, prefixes));
     }
 }

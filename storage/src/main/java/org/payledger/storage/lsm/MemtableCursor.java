@@ -17,6 +17,8 @@ final class MemtableCursor implements Cursor {
     private final Memtable.Mark mark;
     private final byte[] from;
     private final Row row = new Row();
+    private final long[] hashes = new long[Prefetch.ROWS];
+    private final int[] addresses = new int[Prefetch.ROWS];
     private int[] window = {};
     private int index;
     private int wantedKeys;
@@ -40,14 +42,18 @@ final class MemtableCursor implements Cursor {
                 if (whole) return null;
                 widen();
             }
-            if (index % Prefetch.ROWS == 0)
-                entries.prefetch(window, index, Math.min(index + Prefetch.ROWS, window.length));
+            if (index % Prefetch.ROWS == 0) prefetch();
             int address = window[index++];
             if (address >= mark.end()) continue;
             lastAddress = address;
             memtable.point(row, address, mark.end());
             return row;
         }
+    }
+
+    private void prefetch() {
+        int to = Math.min(index + Prefetch.ROWS, window.length);
+        memtable.prefetch(window, index, to, hashes, addresses);
     }
 
     private void widen() {

@@ -41,6 +41,7 @@ final class RowCache {
         for (int from = 0; from < mark.keys() && (fromFlush || hasRoom()); from += Prefetch.ROWS) {
             int count = Math.min(Prefetch.ROWS, mark.keys() - from);
             probes.clear();
+            source.prefetch(mark.firstVersions(), from, from + count, hashes, addresses);
             for (int i = 0; i < count; i++) {
                 source.entries.point(row, mark.firstVersions()[from + i]);
                 probes.add(new Probe(row.copyKey()));
