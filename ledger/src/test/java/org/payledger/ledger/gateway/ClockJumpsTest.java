@@ -47,7 +47,7 @@ final class ClockJumpsTest extends LedgerScript {
     void manyJumpsExpireNothingEither() {
         Recorded first = value(submit(key, order));
         for (int jump = 1; jump < 50; jump++) {
-            setDates(jump * 3 * DAY);
+            setDates(jump * 3L * DAY);
             assertThat(value(submit(key, order))).isEqualTo(first);
         }
     }
