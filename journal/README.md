@@ -9,6 +9,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Key placement](key-placement.md) | A claim on the key's shard, then one commit on the payer's |
 | [A key's age](key-age.md) | Only time that a leader's monotonic clock saw pass counts |
 | [Sub-accounts](sub-accounts.md) | Entries never cross shards; spending rights do |
+| [A keyed refund and its notice](refund-notices.md) | Keep both, and pair them by amount when counting |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
 | [Consensus library](consensus-library.md) | SOFAJRaft, with our own log and transport |
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |

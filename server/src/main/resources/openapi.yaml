@@ -169,8 +169,9 @@ paths:
       operationId: createRefund
       summary: Refund all or part of a payment
       description: >-
-        The processor's notice of the same refund id, earlier or later, moves nothing again. A second request with that
-        id is `refund_exists`. A payment that has 1,000 refunds and disputes is `too_many_refunds`.
+        The processor's notice of the same refund id, earlier or later, moves nothing again. If the id was generated, a
+        later notice of the same amount stands in for it, and the payment then lists the refund under the notice's id. A
+        second request with one id is `refund_exists`. A payment that has 1,000 refunds and disputes is `too_many_refunds`.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
       requestBody:

@@ -23,4 +23,8 @@ public sealed interface Sequel {
 
     @Tag(4)
     record Reversed(TransactionId by) implements Sequel {}
+
+    /** A payment has facts, and among them refunds whose ids the ledger made up and the processor has not used. */
+    @Tag(5)
+    record Paired(Known known, Pairing pairing) implements Sequel {}
 }

@@ -1,11 +1,24 @@
 package org.payledger.ledger.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction as it is now. */
 public record Tracked(Recorded recorded, @Nullable Sequel sequel) {
-    /** What is known of a payment. */
+    private static final Sequel.Known NOTHING = new Sequel.Known(Facts.NONE, List.of());
+
+    /** What is known of a payment, with each refund once. */
     public Facts facts() {
-        return sequel instanceof Sequel.Known known ? known.facts() : Facts.NONE;
+        return pairing().resolve(known().facts());
+    }
+
+    /** All that was reported of a payment, where a refund may appear under two ids. */
+    public Sequel.Known known() {
+        if (sequel instanceof Sequel.Paired paired) return paired.known();
+        return sequel instanceof Sequel.Known known ? known : NOTHING;
+    }
+
+    public Pairing pairing() {
+        return sequel instanceof Sequel.Paired paired ? paired.pairing() : Pairing.NONE;
     }
 }

@@ -45,22 +45,21 @@ final class Anomalies {
         this.journal = journal;
     }
 
-    /** Lists whatever is odd about a fact, given what is already known. */
-    void review(Tracked payment, Fact fact) {
-        Facts before = payment.facts();
+    /** Lists whatever is odd about a fact, given what was reported before it and what counts after it. */
+    void review(Recorded payment, Facts before, Fact fact, Facts after) {
         Facts.Status alone = fact.type() == Fact.Type.PAYMENT_FAILED ? Facts.Status.FAILED : Facts.Status.SUCCEEDED;
         if (before.status() != Facts.Status.PENDING && before.status() != alone) {
-            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment.recorded()), "reported as both failed and succeeded");
+            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment), "reported as both failed and succeeded");
         }
         if (fact.type().isPayment()) return;
         Fact known = before.partOf(fact);
         if (known != null && known.amount() != fact.amount()) {
-            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment.recorded()),
+            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment),
                     (fact.type().isRefund() ? "refund " : "dispute ") + fact.id()
                             + " was reported with different amounts");
         }
-        if (before.join(fact).claimed() > PaymentTerms.of(payment.recorded()).amount()) {
-            raise(Anomaly.Kind.EXCESS, ids.format(payment.recorded()), "refunds and disputes exceed the payment");
+        if (after.claimed() > PaymentTerms.of(payment).amount()) {
+            raise(Anomaly.Kind.EXCESS, ids.format(payment), "refunds and disputes exceed the payment");
         }
     }
 

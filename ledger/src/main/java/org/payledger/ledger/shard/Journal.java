@@ -91,8 +91,10 @@ final class Journal {
     /** A transaction, and those that its sequel names. */
     List<Recorded> timeline(Recorded first) {
         List<Recorded> timeline = new ArrayList<>(List.of(first));
-        switch (track(first).sequel()) {
-            case Sequel.Known known -> known.later().forEach(later -> timeline.add(read(first.position() + later)));
+        Tracked tracked = track(first);
+        switch (tracked.sequel()) {
+            case Sequel.Known _,Sequel.Paired _ ->
+                tracked.known().later().forEach(later -> timeline.add(read(first.position() + later)));
             case Sequel.Captured captured -> timeline.add(read(captured.payment().position()));
             case Sequel.Reversed reversed -> timeline.add(read(reversed.by().position()));
             case Sequel.Released _ -> {

@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Pairing;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -24,11 +25,13 @@ import org.payledger.ledger.protocol.Reply;
 
 /** A payment's life after it is made: each new fact is joined, and the difference that it makes is posted. */
 final class Payments {
+    private final Header header;
     private final Journal journal;
     private final Postings postings;
     private final Anomalies anomalies;
 
-    Payments(Journal journal, Postings postings, Anomalies anomalies) {
+    Payments(Header header, Journal journal, Postings postings, Anomalies anomalies) {
+        this.header = header;
         this.journal = journal;
         this.postings = postings;
         this.anomalies = anomalies;
@@ -40,10 +43,14 @@ final class Payments {
     }
 
     Reply apply(Tracked payment, Fact fact, List<Aid> aids) {
-        anomalies.review(payment, fact);
-        Reply reply = payment.facts().join(fact).equals(payment.facts())
+        Facts reported = payment.known().facts();
+        Facts joined = reported.join(fact);
+        Pairing pairing = payment.pairing().notice(fact, reported);
+        anomalies.review(payment.recorded(), reported, fact, pairing.resolve(joined));
+        Reply reply = joined.equals(reported) && pairing.equals(payment.pairing())
                 ? Reply.OK
-                : advance(payment, fact, Postings.FORCED, earlier -> new Cause.Notification(earlier, fact), aids);
+                : advance(payment, joined, pairing, Postings.FORCED, earlier -> new Cause.Notification(earlier, fact),
+                        aids);
         return reply instanceof Reply.Posted ? Reply.OK : reply;
     }
 
@@ -58,20 +65,24 @@ final class Payments {
                 : order.refund();
         Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, id, order.amount());
         PaymentTerms terms = PaymentTerms.of(payment.recorded());
-        Facts facts = payment.facts();
+        Facts facts = payment.known().facts();
         Fact known = facts.partOf(fact);
         // The processor's notice of a refund may come before the request for it.
         if (known != null && (!known.equals(fact) || wasRequested(payment, id))) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        if (known == null && facts.parts().size() >= Order.Refund.MAX_PER_PAYMENT) {
+        Facts counted = payment.facts();
+        if (known == null && counted.parts().size() >= Order.Refund.MAX_PER_PAYMENT) {
             return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
         }
         if (known == null
-                && (facts.status() == Facts.Status.FAILED || order.amount() > terms.amount() - facts.claimed())) {
+                && (facts.status() == Facts.Status.FAILED || order.amount() > terms.amount() - counted.claimed())) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
-        return advance(payment, fact, account -> !account.equals(terms.merchant()),
+        Pairing pairing = order.refund().isEmpty() && known == null && header.ageing.timed()
+                ? payment.pairing().request(id)
+                : payment.pairing();
+        return advance(payment, facts.join(fact), pairing, account -> !account.equals(terms.merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), command.aids());
     }
 
@@ -80,22 +91,22 @@ final class Payments {
                 .anyMatch(later -> later.cause() instanceof Cause.Refund asked && asked.refund().equals(refund));
     }
 
-    private Reply advance(Tracked payment, Fact fact, Predicate<String> forced, Function<Cause.Earlier, Cause> cause,
-            List<Aid> aids) {
+    private Reply advance(Tracked payment, Facts reported, Pairing pairing, Predicate<String> forced,
+            Function<Cause.Earlier, Cause> cause, List<Aid> aids) {
         Recorded first = payment.recorded();
         PaymentTerms terms = PaymentTerms.of(first);
-        Facts facts = payment.facts().join(fact);
         PaymentTerms.Shares before = terms.shares(payment.facts());
-        PaymentTerms.Shares after = terms.shares(facts);
+        PaymentTerms.Shares after = terms.shares(pairing.resolve(reported));
         List<Leg> legs = after.equals(before)
                 ? List.of()
                 : terms.legs(after.minus(before)).stream().filter(leg -> leg.amount() != 0).toList();
         Reply obstacle = postings.obstacle(legs, forced, aids);
         if (obstacle != null) return obstacle;
         Recorded recorded = postings.post(cause.apply(journal.earlier(first)), legs);
-        List<Long> later = new ArrayList<>(payment.sequel() instanceof Sequel.Known known ? known.later() : List.of());
+        List<Long> later = new ArrayList<>(payment.known().later());
         later.add(recorded.position() - first.position());
-        journal.setSequel(first, new Sequel.Known(facts, later));
+        Sequel.Known known = new Sequel.Known(reported, later);
+        journal.setSequel(first, pairing.arrivals().isEmpty() ? known : new Sequel.Paired(known, pairing));
         if (payment.sequel() == null) anomalies.noLongerPending(first);
         return new Reply.Posted(recorded, false);
     }

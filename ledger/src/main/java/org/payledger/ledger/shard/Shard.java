@@ -77,7 +77,7 @@ public final class Shard {
         keys = new Keys(store, rules, header);
         holds = new Holds(store, header, book, journal);
         anomalies = new Anomalies(number, store, rules, header, journal);
-        payments = new Payments(journal, postings, anomalies);
+        payments = new Payments(header, journal, postings, anomalies);
         early = new EarlyFacts(store, header, anomalies);
         orders = new Orders(book, journal, postings, holds, payments);
         moves = new Moves(store, header, territory, book, postings, keys, early);

@@ -29,6 +29,7 @@ final class Buyers {
     private record Sent(String key, String name, Order order, List<Outcome<Recorded>> answers) {}
 
     final List<Recorded> payments = new ArrayList<>();
+    final List<Recorded> refunds = new ArrayList<>();
     final Map<TransactionId, String> paymentKeys = new HashMap<>();
 
     private final World world;
@@ -143,6 +144,7 @@ final class Buyers {
             case Cause.Payment _ -> {
                 if (paymentKeys.put(recorded.id(), key) == null) payments.add(recorded);
             }
+            case Cause.Refund _ -> refunds.add(recorded);
             case Cause.Hold _ -> holds.add(recorded);
             case Cause.Transfer _,Cause.Legs _ -> reversible.add(recorded);
             default -> {

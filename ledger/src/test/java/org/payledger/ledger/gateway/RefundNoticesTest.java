@@ -1,0 +1,60 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.ledger.model.Fact.Type.REFUND_FAILED;
+import static org.payledger.ledger.model.Fact.Type.REFUND_SUCCEEDED;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+
+/** The merchant starts refunds without the processor's id. */
+final class RefundNoticesTest extends LedgerScript {
+    private final String ann = customer(0, 100);
+    private final Recorded paid = applied(payment(ann, merchant(2), 100, 10));
+
+    /** Each letter is a notice of 30: {@code o} under the ledger's own id, and a capital that the refund failed. */
+    @ParameterizedTest
+    @CsvSource({"a, 30", "aa, 30", "o, 30", "A, 0", "aA, 0", "Aa, 0", "O, 0", "ab, 60", "ao, 60", "oa, 60", "aO, 30",
+            "Oa, 30", "Ab, 30", "bA, 30", "Ao, 30", "oA, 30"})
+    void eachRefundCountsOnceInAnyOrder(String notices, long refunded) {
+        String own = refund(30);
+        notices.chars().forEach(letter -> {
+            String id = Character.toString(Character.toLowerCase(letter));
+            notify(paid, Character.isUpperCase(letter) ? REFUND_FAILED : REFUND_SUCCEEDED, id.equals("o") ? own : id,
+                    30);
+        });
+        assertThat(balance(ann)).isEqualTo(refunded);
+    }
+
+    @Test
+    void aFullRefundsNoticeIsNoExcessAndTakesItsPlace() {
+        refund(100);
+        notify(paid, REFUND_SUCCEEDED, "theirs", 100);
+        assertThat(openAnomalies()).isEmpty();
+        assertThat(world.await(gateway.find(paid.id())).orElseThrow().facts().parts())
+                .containsExactly(new Fact(REFUND_SUCCEEDED, "theirs", 100));
+        assertThat(world.await(gateway.timeline(paid.id()))).hasSize(3);
+    }
+
+    @Test
+    void anEarlierNoticeOrAnotherAmountIsAnotherRefund() {
+        notify(paid, REFUND_SUCCEEDED, "earlier", 30);
+        refund(30);
+        notify(paid, REFUND_SUCCEEDED, "earlier", 30);
+        notify(paid, REFUND_SUCCEEDED, "other", 5);
+        assertThat(balance(ann)).isEqualTo(65);
+        notify(paid, REFUND_SUCCEEDED, "theirs", 30);
+        refund(35);
+        assertThat(balance(ann)).isEqualTo(100);
+    }
+
+    private String refund(long amount) {
+        return ((Cause.Refund) applied(new Order.Refund(paid.id(), "", amount, Metadata.NONE)).cause()).refund();
+    }
+}
