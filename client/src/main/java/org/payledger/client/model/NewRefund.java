@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A refund that the merchant starts.
  *
- * @param refund the processor's id for it, so that the processor's later notice moves nothing; null to generate one
+ * @param refund the processor's id for it; with null, a later notice of the same amount is taken to be this refund's
  */
 public record NewRefund(String payment, long amount, @Nullable String refund, Map<String, String> metadata) {
     public NewRefund(String payment, long amount) {

@@ -81,6 +81,7 @@ final class KeyedRequests {
     static Delivery delivery(Reply reply) {
         return switch (reply) {
             case Reply.Ok _ -> Delivery.APPLIED;
+            case Reply.Contradicted _ -> Delivery.CONTRADICTED;
             case Reply.Kept _ -> Delivery.PARKED;
             case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
             default -> throw expiring();

@@ -5,12 +5,15 @@ import java.util.Locale;
 /**
  * One thing that the processor says about a payment.
  *
- * @param id the refund's or dispute's id; empty for the payment itself
+ * @param id the refund's or dispute's id; empty for the payment itself. After a line feed, which no id has, may follow
+ *        what the sender takes the payment to be: see {@link #assuming}
  * @param amount the refund's or dispute's amount; 0 for the payment itself
  */
 public record Fact(Type type, String id, long amount) {
     public static final Fact SUCCEEDED = new Fact(Type.PAYMENT_SUCCEEDED, "", 0);
     public static final Fact FAILED = new Fact(Type.PAYMENT_FAILED, "", 0);
+
+    private static final char ASSUMING = '\n';
 
     /** Within the payment, a refund or a dispute, a later constant supersedes an earlier one. */
     public enum Type {
@@ -36,14 +39,47 @@ public record Fact(Type type, String id, long amount) {
 
     public Fact {
         if (type.isPayment()) {
-            Checks.require(id.isEmpty() && amount == 0, "a fact about the payment itself has no id or amount");
+            Checks.require((id.isEmpty() || id.charAt(0) == ASSUMING) && amount == 0,
+                    "a fact about the payment itself has no id or amount");
         } else {
             Checks.requireAmount(amount, 1, "amount");
         }
     }
 
+    /**
+     * The same fact, to be compared with its payment when the two meet, which may be after it has been parked.
+     *
+     * @param paymentAmount 0 if the sender does not say
+     */
+    public Fact assuming(String currency, long paymentAmount) {
+        return new Fact(type, id + ASSUMING + terms(currency, paymentAmount), amount);
+    }
+
+    /** The fact without what it assumes. */
+    public Fact plain() {
+        int end = id.indexOf(ASSUMING);
+        return end < 0 ? this : new Fact(type, id.substring(0, end), amount);
+    }
+
+    /** Whether the payment is what the fact assumes. */
+    public boolean fits(Recorded payment) {
+        if (id.indexOf(ASSUMING) < 0) return true;
+        PaymentTerms terms = PaymentTerms.of(payment);
+        return assumed().equals(terms(terms.currency(), 0))
+                || assumed().equals(terms(terms.currency(), terms.amount()));
+    }
+
     /** The fact in a few words, for an operator. */
     public String describe() {
+        if (id.indexOf(ASSUMING) >= 0) return plain().describe() + " " + assumed();
         return type.isPayment() ? type.apiName() : type.apiName() + " " + id + " for " + amount;
+    }
+
+    private String assumed() {
+        return id.substring(id.indexOf(ASSUMING) + 1);
+    }
+
+    private static String terms(String currency, long paymentAmount) {
+        return paymentAmount == 0 ? currency : "of a payment of " + paymentAmount + " " + currency;
     }
 }

@@ -121,6 +121,10 @@ public sealed interface Reply {
     @Tag(28)
     record More(byte[] cursor) implements Reply {}
 
+    /** The fact assumed another payment than this one, and is listed as an anomaly. */
+    @Tag(51)
+    record Contradicted() implements Reply {}
+
     @Tag(50)
     record Waiting(List<Key> keys, byte[] cursor) implements Reply {
         /** @param waitedMicros leaves out any jump of the clock */

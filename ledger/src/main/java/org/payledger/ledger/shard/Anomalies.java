@@ -13,7 +13,6 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
@@ -63,17 +62,23 @@ final class Anomalies {
         }
     }
 
+    void misfit(Recorded payment, Fact fact) {
+        PaymentTerms terms = PaymentTerms.of(payment);
+        raise(Anomaly.Kind.CONTRADICTION, ids.format(payment), "the processor reports " + fact.describe()
+                + ", but the payment is for " + terms.amount() + " " + terms.currency());
+    }
+
     Reply unknownPayment(TransactionId id, Fact fact) {
         return unknownPayment(ids.format(Ids.PAYMENT, id), fact);
     }
 
     Reply unknownPayment(String id, Fact fact) {
-        raise(Anomaly.Kind.UNKNOWN_PAYMENT, id, fact.describe());
+        raise(Anomaly.Kind.UNKNOWN_PAYMENT, id, fact.plain().describe());
         return Reply.ABSENT;
     }
 
     Reply unmatched(String key, Fact fact) {
-        raise(Anomaly.Kind.UNMATCHED, key, fact.describe());
+        raise(Anomaly.Kind.UNMATCHED, key, fact.plain().describe());
         return Reply.ABSENT;
     }
 

@@ -90,7 +90,8 @@ final class Orders {
         if (hold != null) holds.end(hold, new Sequel.Captured(payment.id()));
         for (Fact fact : early) {
             Reply applied = payments.apply(journal.track(payment), fact, aids);
-            Checks.invariant(applied instanceof Reply.Ok, "a new payment can take any fact", applied);
+            Checks.invariant(applied instanceof Reply.Ok || applied instanceof Reply.Contradicted,
+                    "a new payment can take any fact", applied);
         }
         return new Reply.Posted(payment, false);
     }

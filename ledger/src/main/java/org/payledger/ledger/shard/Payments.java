@@ -42,7 +42,15 @@ final class Payments {
         return payment == null ? anomalies.unknownPayment(id, fact) : apply(payment, fact, aids);
     }
 
+    /** A refund or dispute of some other money moves none. That the payment was collected is true in any case. */
     Reply apply(Tracked payment, Fact fact, List<Aid> aids) {
+        if (fact.fits(payment.recorded())) return join(payment, fact.plain(), aids);
+        anomalies.misfit(payment.recorded(), fact);
+        Reply reply = fact.type().isPayment() ? join(payment, fact.plain(), aids) : Reply.OK;
+        return reply instanceof Reply.Ok ? new Reply.Contradicted() : reply;
+    }
+
+    private Reply join(Tracked payment, Fact fact, List<Aid> aids) {
         Facts reported = payment.known().facts();
         Facts joined = reported.join(fact);
         Pairing pairing = payment.pairing().notice(fact, reported);

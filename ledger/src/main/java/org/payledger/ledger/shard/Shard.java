@@ -233,7 +233,8 @@ public final class Shard {
             case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment -> {
                 Reply reply = payments.apply(found, notify.fact(), notify.aids());
                 // Aids are for the executing shard alone, so they come only with the claim's time.
-                yield reply instanceof Reply.Ok || notify.claimTime() != 0 ? reply : keyed.claimed(key);
+                boolean done = reply instanceof Reply.Ok || reply instanceof Reply.Contradicted;
+                yield done || notify.claimTime() != 0 ? reply : keyed.claimed(key);
             }
             case Reply.Found _,Reply.Refused _ -> anomalies.unmatched(notify.key(), notify.fact());
             case Reply.Absent _ -> {

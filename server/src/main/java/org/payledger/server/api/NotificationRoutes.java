@@ -29,7 +29,7 @@ final class NotificationRoutes {
 
     private static CompletableFuture<Answer> deliver(Gateway gateway, Fields body) {
         return Notification.read(body).deliver(gateway).thenApply(outcome -> switch (outcome) {
-            case APPLIED -> APPLIED;
+            case APPLIED, CONTRADICTED -> APPLIED;
             case PARKED -> PARKED;
             case UNKNOWN_PAYMENT -> Answer.of(Refusals.problem(Refusal.Reason.PAYMENT_NOT_FOUND));
         });

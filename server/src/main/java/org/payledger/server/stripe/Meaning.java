@@ -13,9 +13,12 @@ import tools.jackson.databind.JsonNode;
  * several types of event.
  *
  * @param object the intent, charge, refund or dispute that the fact is about
- * @param money what was collected, refunded or disputed
+ * @param payment what the payment must be for, if the object says; its amount is 0 if any will do
  */
-record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney money) {
+record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney payment) {
+    /** Earlier API versions report the part of a charge that was not captured as a refund. */
+    private static final String NO_REFUND_OF_UNCAPTURED = "2025-03-31";
+
     /** The events that can state a fact. Stripe's list can be filtered by at most 20. */
     static final List<String> TYPES = List.of("payment_intent.succeeded", "payment_intent.canceled", "charge.succeeded",
             "charge.captured", "charge.failed", "charge.expired", "charge.refunded", "charge.refund.updated",
@@ -37,6 +40,22 @@ record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney money) {
                     : List.of();
             default -> (type.startsWith("charge.dispute.") ? dispute(object) : refund(object)).stream().toList();
         };
+    }
+
+    /** The fact as the ledger gets it. The payment's shard makes the comparison, as the fact may come first. */
+    Fact stated() {
+        return payment == null ? fact : fact.assuming(payment.currency(), payment.amount());
+    }
+
+    /** What may be only the rest of a partial capture is a refund just of a payment for the whole charge. */
+    Meaning within(JsonNode charge, String apiVersion) {
+        if (!fact.type().isRefund() || apiVersion.compareTo(NO_REFUND_OF_UNCAPTURED) >= 0
+                || !charge.hasNonNull("amount_captured")) {
+            return this;
+        }
+        StripeMoney whole = StripeMoney.of(charge, "amount");
+        long uncaptured = whole.amount() - StripeMoney.of(charge, "amount_captured").amount();
+        return fact.amount() == uncaptured ? new Meaning(fact, object, whole) : this;
     }
 
     static boolean captured(JsonNode charge) {
@@ -79,6 +98,7 @@ record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney money) {
         StripeMoney money = StripeMoney.of(object, "amount");
         return money.amount() == 0
                 ? Optional.empty()
-                : Optional.of(new Meaning(new Fact(type, id.stringValue(), money.amount()), object, money));
+                : Optional.of(new Meaning(new Fact(type, id.stringValue(), money.amount()), object,
+                        new StripeMoney(0, money.currency())));
     }
 }

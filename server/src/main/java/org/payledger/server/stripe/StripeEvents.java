@@ -4,20 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Anomaly;
-import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Ids;
-import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.PaymentTerms;
-import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
-import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.healing.Remote;
@@ -64,10 +56,11 @@ final class StripeEvents {
         JsonNode object = event.path("data").path("object");
         if (!object.isObject()) throw Problem.invalid("data.object is required");
         boolean aboutPayment = !type.startsWith("refund.") && type.indexOf('.') == type.lastIndexOf('.');
+        String version = event.path("api_version").stringValue("");
         List<CompletableFuture<Result>> results = Meaning.of(type, object).stream().map(meaning -> {
             if (namesPayment(meaning.object())) return deliver(meaning, meaning.object(), gateway);
-            if (aboutPayment) return deliver(meaning, object, gateway);
-            return trace(meaning, account, gateway, thread);
+            if (aboutPayment) return deliver(meaning.within(object, version), object, gateway);
+            return trace(meaning, account, version, gateway, thread);
         }).toList();
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).thenApply(
                 _ -> results.stream().map(CompletableFuture::join).max(Comparator.naturalOrder())
@@ -79,9 +72,10 @@ final class StripeEvents {
     }
 
     /** Finds the payment of a refund or dispute through its charge. */
-    private CompletableFuture<Result> trace(Meaning meaning, String account, Gateway gateway, Executor thread) {
+    private CompletableFuture<Result> trace(Meaning meaning, String account, String version, Gateway gateway,
+            Executor thread) {
         JsonNode charge = meaning.object().path("charge");
-        if (charge.isObject()) return deliverThrough(charge, meaning, gateway);
+        if (charge.isObject()) return deliverThrough(charge, meaning, version, gateway);
         String id = charge.stringValue("");
         boolean wellFormed = id.matches("\\w{1,255}") && account.matches("\\w{0,255}");
         if (api == null || !wellFormed) {
@@ -93,12 +87,14 @@ final class StripeEvents {
         return api.get("/v1/charges/" + id + "?expand%5B%5D=payment_intent",
                 account.isEmpty() ? new String[0] : new String[]{"Stripe-Account", account})
                 .whenCompleteAsync((_, _) -> lookUps.release(), thread)
-                .thenCompose(body -> deliverThrough(Json.mapper().readTree(body), meaning, gateway));
+                .thenCompose(body -> deliverThrough(Json.mapper().readTree(body), meaning, version, gateway));
     }
 
-    private static CompletableFuture<Result> deliverThrough(JsonNode charge, Meaning meaning, Gateway gateway) {
+    private static CompletableFuture<Result> deliverThrough(JsonNode charge, Meaning meaning, String version,
+            Gateway gateway) {
         if (meaning.fact().type().isRefund() && !Meaning.captured(charge)) return completedFuture(Result.IGNORED);
-        return deliver(meaning, namesPayment(charge) ? charge : charge.path("payment_intent"), gateway);
+        return deliver(meaning.within(charge, version), namesPayment(charge) ? charge : charge.path("payment_intent"),
+                gateway);
     }
 
     /** A charge or intent that names no payment is some other system's. */
@@ -110,54 +106,11 @@ final class StripeEvents {
             throw Problem
                     .invalid("metadata." + (byKey ? KEY : PAYMENT) + " must be 1 to 255 printable ASCII characters");
         }
-        Notification notification = new Notification(name, byKey, meaning.fact());
-        StripeMoney money = meaning.money();
-        if (money == null || meaning.fact().type().isPayment()) return apply(money, notification, gateway);
-        // An amount in another currency must not move money, so this is compared first.
-        return find(notification, gateway).thenCompose(payment -> compare(money, notification, payment, gateway)
-                .thenCompose(result -> result == Result.EXCEPTION
-                        ? completedFuture(result)
-                        : apply(payment.isPresent() ? null : money, notification, gateway)));
-    }
-
-    /** Delivers a fact, and then compares any money that is given with its payment. */
-    private static CompletableFuture<Result> apply(@Nullable StripeMoney money, Notification notification,
-            Gateway gateway) {
-        return notification.deliver(gateway).thenCompose(delivery -> switch (delivery) {
-            case PARKED -> completedFuture(Result.PARKED);
-            case UNKNOWN_PAYMENT -> completedFuture(Result.EXCEPTION);
-            case APPLIED -> money == null
-                    ? completedFuture(Result.APPLIED)
-                    : find(notification, gateway)
-                            .thenCompose(payment -> compare(money, notification, payment, gateway));
-        });
-    }
-
-    private static CompletableFuture<Optional<Recorded>> find(Notification notification, Gateway gateway) {
-        if (notification.byKey()) {
-            return gateway.findByKey(notification.payment()).thenApply(found -> found
-                    .map(outcome -> outcome instanceof Outcome.Applied<Tracked> made ? made.value().recorded() : null));
-        }
-        TransactionId id = gateway.ids().parse(Ids.PAYMENT, notification.payment());
-        return id == null
-                ? completedFuture(Optional.empty())
-                : gateway.find(id).thenApply(found -> found.map(Tracked::recorded));
-    }
-
-    /** Facts carry no currency, and a success no amount, so a partial capture would otherwise pass unseen. */
-    private static CompletableFuture<Result> compare(@Nullable StripeMoney money, Notification notification,
-            Optional<Recorded> payment, Gateway gateway) {
-        if (money == null || payment.isEmpty() || !(payment.get().cause() instanceof Cause.Payment)) {
-            return completedFuture(Result.APPLIED);
-        }
-        PaymentTerms terms = PaymentTerms.of(payment.get());
-        boolean collected = notification.fact().type().isPayment();
-        if (money.currency().equals(terms.currency()) && (!collected || money.amount() == terms.amount())) {
-            return completedFuture(Result.APPLIED);
-        }
-        return gateway.flag(Anomaly.Kind.CONTRADICTION, gateway.ids().format(payment.get()),
-                "Stripe " + (collected ? "collected " : "reports " + notification.fact().id() + " as ") + money
-                        + ", but the payment is for " + terms.amount() + " " + terms.currency())
-                .thenApply(_ -> Result.EXCEPTION);
+        return new Notification(name, byKey, meaning.stated()).deliver(gateway)
+                .thenApply(delivery -> switch (delivery) {
+                    case APPLIED -> Result.APPLIED;
+                    case PARKED -> Result.PARKED;
+                    case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;
+                });
     }
 }

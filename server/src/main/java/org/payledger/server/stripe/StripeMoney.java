@@ -31,9 +31,4 @@ record StripeMoney(long amount, String currency) {
         throw Problem
                 .invalid("data.object." + field + " is out of range, or a fraction of the minor unit of " + currency);
     }
-
-    @Override
-    public String toString() {
-        return amount + " " + currency;
-    }
 }

@@ -205,6 +205,37 @@ class StripeTest {
     }
 
     @Test
+    void whatComesBeforeItsPaymentIsComparedWithItToo() {
+        Map<String, String> later = Map.of("payledger_key", "later");
+        Refund yen = refund("re_yen", 300, "succeeded", later);
+        yen.setCurrency("jpy");
+        var euros = dispute(100, "needs_response");
+        euros.setCurrency("eur");
+        euros.setMetadata(later);
+        assertThat(List.of(send("refund.created", yen), send("charge.dispute.created", euros),
+                send("refund.created", refund("re_1", 7, "succeeded", later)),
+                send("payment_intent.succeeded", intent(350, later)))).containsOnly("202 parked");
+        node.pay("later", 400);
+        assertThat(node.balance("c")).isEqualTo(107);
+        assertThat(node.balance("disputes:USD")).isZero();
+        assertThat(exceptions()).contains("300 JPY", "100 EUR", "350 USD");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2024-06-20, 600, 200 exception, 0", "2024-06-20, 500, 200 applied, 100",
+            "2025-03-31.basil, 600, 200 applied, 100"})
+    void theRestOfAPartialCaptureIsARefundOnlyOfTheWhole(String version, long whole, String answer, long refunded) {
+        Charge partial = charge(true, OURS);
+        partial.setAmount(whole);
+        partial.setAmountCaptured(whole - 100);
+        chargeAtStripe = partial;
+        Event event = event("refund.created", refund("re_1", 100, "succeeded", NONE));
+        event.setApiVersion(version);
+        assertThat(send(event.toJson())).isEqualTo(answer);
+        assertThat(node.balance("c")).isEqualTo(500 + refunded);
+    }
+
+    @Test
     void aDisputeIsTracedThroughItsChargeAndMayBeWonLate() {
         chargeAtStripe = null;
         assertThat(send("charge.dispute.created", dispute(400, "needs_response"))).isEqualTo("503 unavailable");
@@ -232,7 +263,7 @@ class StripeTest {
                 send("payment_intent.succeeded", intent(500, Map.of("payledger_payment", "pay_typo"))),
                 send("payment_intent.succeeded", intent(300, OURS)))).containsOnly("200 exception");
         assertThat(exceptions()).contains("py_1", "dispute.opened du_1 for 400", "pay_typo",
-                "Stripe collected 300 USD, but the payment is for 500 USD");
+                "of a payment of 300 USD, but the payment is for 500 USD");
     }
 
     @Test
