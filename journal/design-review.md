@@ -69,6 +69,6 @@ fill their waits, but was not tried: they would then starve each other's electio
 | A requested refund without the processor's id is counted again when its notice comes | Nothing tells the two apart. The docs say to pass either id |
 | A Stripe refund in another currency that comes before its payment moves its number of units | A parked fact has no currency. One that comes after is now compared first, and moves nothing |
 | A body is read before its API key is checked, so a few slow uploads can fill an event loop's budget for 30 s | Signed notifications have the same exposure. It needs a budget for each peer |
-| The janitor joins any move that lasts over a second, which doubles its copying; and it walks retired parts at 1,000 a second, so after growth an idle part may retire hours late | Both cost time only |
+| The janitor joins any move that lasts over a second, which doubles its copying; and it walks retired parts at 1,000 a second, so after growth an idle part may retire hours late | Since fixed: it waits while claims are being copied, and a long sweep speeds up (5,000 pages in about 600 s, not 5,000) |
 | A page of balances carries each account's whole span, which could pass the network's limit with 1,000 merchants on some 700 shards | A smaller `limit` works, and no test here reaches that size |
 | A leader answers a frame before the entry's last check for overdrafts | That check fails only on a bug, and waiting for it would delay every frame of an entry |

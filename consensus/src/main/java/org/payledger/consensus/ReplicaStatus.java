@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the node that is thought to lead, or {@link #NO_LEADER}
  * @param members the nodes of the last configuration applied here, in rising order; empty if none is known
+ * @param forcedQuorums how often an operator has forced the group's quorum, as far as a running replica knows
  * @param problem why the replica is halted or rejoining, as a sentence for an operator
  */
-public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex,
+public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex, int forcedQuorums,
         @Nullable String problem) {
     public static final int NO_LEADER = -1;
 

@@ -209,6 +209,7 @@ class ComingBackTest {
 
             Consensus.forceQuorum(group.data(1), Group.NUMBER);
             group.write(2);
+            group.await("the forced quorum to be counted", () -> group.status(1).forcedQuorums() == 1);
             group.empty(2);
             group.start(2);
             group.awaitAgreement();

@@ -140,7 +140,8 @@ final class Run<A> implements AutoCloseable {
         String problem = phase != Phase.REJOINING
                 ? null
                 : vouched ? "it is not yet a member" : "it is behind a peer, and may have forgotten entries";
-        return new ReplicaStatus(phase, leader, members.nodes(), applied, problem);
+        return new ReplicaStatus(phase, leader, members.nodes(), applied,
+                (int) (holdings.log().vote().term() / Supervisor.FORCED_TERM_LEAP), problem);
     }
 
     private void watchDisk(Log log) throws Halt {

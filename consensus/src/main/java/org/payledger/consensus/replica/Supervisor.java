@@ -28,13 +28,14 @@ final class Supervisor<A> implements Runnable {
     /** In election timeouts: how long a doubted replica waits to be rebuilt, and an unproven one for silent peers. */
     private static final int GRACE_TIMEOUTS = 15;
     /** Puts a forced group's terms beyond any that the lost members may have reached without it. */
-    private static final long FORCED_TERM_LEAP = 1 << 20;
+    static final long FORCED_TERM_LEAP = 1 << 20;
 
     private final Setting setting;
     private final Home home;
     private final StateMachine<A> machine;
     private final Semaphore wake = new Semaphore(0);
     private volatile ReplicaStatus status = new ReplicaStatus(Phase.CATCHING_UP, ReplicaStatus.NO_LEADER, List.of(), 0,
+            0,
             null);
     private volatile @Nullable Run<A> running;
     private volatile @Nullable Holdings opened;
@@ -269,7 +270,8 @@ final class Supervisor<A> implements Runnable {
     }
 
     private void publish(Phase phase, String problem) {
-        publish(new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, status.members(), status.appliedIndex(), problem));
+        publish(new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, status.members(), status.appliedIndex(),
+                status.forcedQuorums(), problem));
     }
 
     private void publish(ReplicaStatus next) {

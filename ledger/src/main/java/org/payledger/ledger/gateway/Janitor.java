@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parked;
@@ -20,10 +21,17 @@ public final class Janitor {
     /** Facts that were parked more recently are most likely about to be carried off by their payment. */
     private static final long SETTLE_MICROS = 2_000_000;
 
-    /** A sweep that goes a page further on each run, and never overlaps itself. */
-    private static final class Chore {
+    /**
+     * A sweep that goes a page further on each run, and never overlaps itself. A long one speeds up as it goes: 150 pages
+     * take as many runs, and 5,000 about 600.
+     */
+    static final class Chore {
+        private static final int PAGES_PER_STEP_UP = 150;
+        private static final int MAX_PAGES_PER_RUN = 50;
+
         final Function<byte[], CompletableFuture<byte[]>> step;
         byte[] cursor = new byte[0];
+        int pages;
         boolean running;
 
         Chore(Function<byte[], CompletableFuture<byte[]>> step) {
@@ -33,10 +41,12 @@ public final class Janitor {
         void run() {
             if (running) return;
             running = true;
-            step.apply(cursor).whenComplete((next, failure) -> {
-                running = false;
-                if (failure == null) cursor = next;
-            });
+            Futures.loop(Math.min(MAX_PAGES_PER_RUN, 1 + pages / PAGES_PER_STEP_UP),
+                    left -> step.apply(cursor).thenApply(next -> {
+                        cursor = next;
+                        pages = next.length == 0 ? 0 : pages + 1;
+                        return pages == 0 || left == 1 ? Optional.empty() : Optional.of(left - 1);
+                    })).whenComplete((_, _) -> running = false);
         }
     }
 
@@ -44,6 +54,7 @@ public final class Janitor {
     private final Calls calls;
     private final int shard;
     private final List<Chore> chores;
+    private @Nullable Mender mender;
 
     public Janitor(Gateway gateway, int shard) {
         this.gateway = gateway;
@@ -54,7 +65,13 @@ public final class Janitor {
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(this::deliverParked),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
-                new Chore(cursor -> finishMove().thenApply(_ -> cursor)));
+                new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
+                new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)));
+    }
+
+    /** Says how often the shard's quorum has been forced. Later runs mend its accounts once for each new count. */
+    public void noteForcedQuorums(int count) {
+        if (mender == null || !mender.isFor(count)) mender = new Mender(calls, gateway.spans, shard, count);
     }
 
     public void run() {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
@@ -104,4 +105,14 @@ public sealed interface Command {
     /** To a source whose target owns the slots: throws away some of what it packed. The last call ends the move. */
     @Tag(23)
     record EndMove(Move move) implements Command {}
+
+    /** To a part, after a forced quorum: takes in whatever its home's link remembers and it does not. */
+    @Tag(50)
+    record Remind(String account, @Nullable Memory home) implements Command {
+        public record Memory(AccountKind kind, String currency, Link link) {}
+    }
+
+    /** To a home, after a forced quorum: takes in whatever a part remembers and it does not. */
+    @Tag(51)
+    record Rejoin(String account, Reply.Standing part) implements Command {}
 }

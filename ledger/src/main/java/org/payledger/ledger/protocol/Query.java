@@ -84,7 +84,11 @@ public sealed interface Query {
     @Tag(18)
     record Packed(Move move, byte[] cursor) implements Query {}
 
-    /** The move that this shard is the source of. */
+    /** The move that this shard is the source of, unless its driver is still copying claims. */
     @Tag(19)
     record Leaving() implements Query {}
+
+    /** This shard's parts whose homes are elsewhere, and the parts that its own accounts have on another shard. */
+    @Tag(50)
+    record Ties(int other, byte[] cursor) implements Query {}
 }

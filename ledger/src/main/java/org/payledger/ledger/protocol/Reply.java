@@ -3,6 +3,7 @@ package org.payledger.ledger.protocol;
 import java.util.List;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
@@ -121,13 +122,23 @@ public sealed interface Reply {
     @Tag(28)
     record More(byte[] cursor) implements Reply {}
 
-    /** The fact assumed another payment than this one, and is listed as an anomaly. */
-    @Tag(51)
-    record Contradicted() implements Reply {}
-
     @Tag(50)
     record Waiting(List<Key> keys, byte[] cursor) implements Reply {
         /** @param waitedMicros leaves out any jump of the clock */
         public record Key(KeyHash hash, Parked parked, long waitedMicros) {}
+    }
+
+    /** The fact assumed another payment than this one, and is listed as an anomaly. */
+    @Tag(51)
+    record Contradicted() implements Reply {}
+
+    /** A part, and whether it takes entries. */
+    @Tag(52)
+    record Standing(AccountKind kind, String currency, Part part, boolean open) implements Reply {}
+
+    @Tag(53)
+    record Ties(List<Tie> ties, byte[] cursor) implements Reply {
+        /** An account's part on a shard that is not its home. */
+        public record Tie(String account, int shard) {}
     }
 }

@@ -24,6 +24,7 @@ import org.payledger.ledger.store.Table;
  */
 final class Moves {
     private static final int ROWS_PER_STEP = 1000;
+    private static final long PATIENCE_MICROS = 3_000_000;
 
     private final Rows<Parcel> packed;
     private final Rows<Rows.Present> arrived;
@@ -33,6 +34,8 @@ final class Moves {
     private final Postings postings;
     private final Keys keys;
     private final EarlyFacts early;
+    /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
+    private long copiedAt;
 
     Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, Keys keys,
             EarlyFacts early) {
@@ -57,7 +60,15 @@ final class Moves {
         return leaving();
     }
 
-    Reply leaving() {
+    /** A second driver would only copy everything again. Once the slots are paused, any help is welcome. */
+    Reply unattended() {
+        Move move = territory.leaving();
+        boolean copying = move != null && territory.owns(move.from())
+                && header.clock - Math.max(copiedAt, move.started()) < PATIENCE_MICROS;
+        return copying ? Reply.ABSENT : leaving();
+    }
+
+    private Reply leaving() {
         Move move = territory.leaving();
         return move == null ? Reply.ABSENT : new Reply.Moving(move);
     }
@@ -83,6 +94,7 @@ final class Moves {
     }
 
     Reply claims(Move move, byte[] cursor) {
+        copiedAt = header.clock;
         Rows.Page<Claim> page = page(keys.claims, move, cursor);
         List<Parcel> parcels = new ArrayList<>();
         if (cursor.length == 0) parcels.add(new Parcel.OfGaps(header.ageing.bequest(header.clock)));

@@ -47,6 +47,7 @@ public final class Shard {
     private final AccountBook book;
     private final Postings postings;
     private final Spans spans;
+    private final Mending mending;
     private final Keys keys;
     private final Holds holds;
     private final Anomalies anomalies;
@@ -74,6 +75,7 @@ public final class Shard {
         History history = new History(store, journal);
         postings = new Postings(store, territory, book, journal, history);
         spans = new Spans(rules, header, territory, book, postings);
+        mending = new Mending(territory, book, postings, spans);
         keys = new Keys(store, rules, header);
         holds = new Holds(store, header, book, journal);
         anomalies = new Anomalies(number, store, rules, header, journal);
@@ -210,6 +212,8 @@ public final class Shard {
             case Command.Retire(String account, Link link) -> spans.retire(account, link);
             case Command.Freeze(String id, Reply.Part part) -> territory.asHome(id, () -> spans.freeze(id, part));
             case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);
+            case Command.Remind remind -> mending.remind(remind);
+            case Command.Rejoin(String id, Reply.Standing part) -> territory.asHome(id, () -> mending.rejoin(id, part));
             case Command.Tick _ -> {
                 holds.expireDue();
                 book.save();
@@ -274,7 +278,8 @@ public final class Shard {
             case Query.Overdue _ -> anomalies.overdue();
             case Query.Claims(Move move, byte[] cursor) -> moves.during(move, () -> moves.claims(move, cursor));
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(cursor));
-            case Query.Leaving _ -> moves.leaving();
+            case Query.Leaving _ -> moves.unattended();
+            case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);
         };
     }
 }

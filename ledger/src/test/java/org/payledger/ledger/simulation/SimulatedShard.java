@@ -19,7 +19,7 @@ final class SimulatedShard {
 
     private record LogEntry(long clock, Stopwatch stopwatch, List<byte[]> frames) {}
 
-    final MemoryStore store = new MemoryStore();
+    MemoryStore store = new MemoryStore();
     boolean reachable = true;
     /** How far the date is wrong on all of its replicas. */
     long jumpMicros;
@@ -60,6 +60,17 @@ final class SimulatedShard {
         pending = new ArrayList<>(
                 pending.stream().filter(_ -> random.nextBoolean()).map(kept -> new Pending(kept.frame, _ -> {}))
                         .toList());
+    }
+
+    int entries() {
+        return log.size();
+    }
+
+    /** A forced quorum: the only replica left has just the first entries of the log. */
+    void loseAllBut(int entries) {
+        log.subList(entries, log.size()).clear();
+        store = follower();
+        changeLeader(0);
     }
 
     /** The store of a follower that applied the same log, and answered no reads. */

@@ -31,6 +31,7 @@ final class Simulation {
 
     private final SplittableRandom random;
     private final SplittableRandom dates;
+    private final boolean needlessMending;
     private final boolean keysExpire;
     private final Clients clients;
     private final Buyers buyers;
@@ -49,6 +50,7 @@ final class Simulation {
         world = new World(setup.nextLong(), rules, setup.nextInt(1, 5), setup.nextInt(3));
         random = world.random;
         dates = setup.split();
+        needlessMending = setup.nextInt(8) == 0;
         maxSkewMicros = random.nextBoolean() ? 1000 : 2 * SECOND;
         truth = new Truth(world);
         world.wideShards = 1 + (int) (seed & 3);
@@ -160,6 +162,8 @@ final class Simulation {
         if (janitors[shard] == null || random.nextInt(4) == 0 || (calm && world.scheduler.now() / SECOND % 4 == 0)) {
             janitors[shard] = new Janitor(clients.anyNode().gateway, shard);
         }
+        // Mending must do no harm where nothing was lost, whatever it races with.
+        if (needlessMending) janitors[shard].noteForcedQuorums((int) (world.scheduler.now() / (SECOND / 2)));
         janitors[shard].run();
         world.scheduler.after(calm ? random.nextLong(SECOND / 4, SECOND) : random.nextLong(SECOND / 4),
                 () -> sweep(shard));

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.host.Hosts;
@@ -45,8 +46,12 @@ final class Upkeep implements AutoCloseable {
 
     private void sweep() {
         for (ShardHost host : hosts.all()) {
-            if (host.leads() && host.number() < background.gateway().shards()) {
-                janitors.computeIfAbsent(host.number(), shard -> new Janitor(background.gateway(), shard)).run();
+            ReplicaStatus status = host.replica().status();
+            if (status.phase() == ReplicaStatus.Phase.LEADING && host.number() < background.gateway().shards()) {
+                Janitor janitor = janitors.computeIfAbsent(host.number(),
+                        shard -> new Janitor(background.gateway(), shard));
+                janitor.noteForcedQuorums(status.forcedQuorums());
+                janitor.run();
             }
         }
     }

@@ -1,0 +1,23 @@
+# Mending accounts after a forced quorum
+
+**Problem.** A forced quorum loses the end of one shard's log, while other shards keep what followed from it. A lost join left
+a sub-account out of its balance for good. A lost grant made every read of the account incoherent (503), and let the same
+rights be spent twice. A lost retirement left a home using frozen sums of a part that took entries again.
+
+| Option | Why not |
+|---|---|
+| Parts announce themselves all the time | A standing cost for every part, for a fault that most clusters never have; and a lost *part* cannot announce itself |
+| Repair what the audit finds | The audit is useful because it shares nothing with the code that posts |
+| A command for the operator | One more step to forget on the worst day |
+| **The forced shard's janitor walks the other shards once** | Chosen |
+
+**Choice.** Forcing already adds 2^20 to the term, so every later leader knows the count, and a register holds the count that
+has been mended. For each part and link, `Remind` goes to the part and `Rejoin` to the home. Counters only grow, so the larger
+memory wins: what one side has received counts as given, and the home borrows from `owed:` whatever no longer backs it. A link
+stays frozen only if the part agrees in every figure; thawing one wrongly costs a read one more visit.
+
+`ForcedQuorumTest` cuts logs at random and compares every account with the surviving entries. One seed in eight of the main
+simulation mends again and again with nothing lost, to show that late and repeated steps are harmless.
+
+**Not mended.** A lost claim whose payment survives: a result does not hold its key's slot or fingerprint, so the claim cannot
+be rebuilt, and `verify` names the payment instead. Lost steps of a move of slots.

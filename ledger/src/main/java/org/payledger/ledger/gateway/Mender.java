@@ -1,0 +1,78 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * After a shard's quorum has been forced, walks the accounts of every other shard, and has each part and its home tell
+ * each other what they remember. After a failure it goes on from where it was.
+ */
+final class Mender {
+    /** On the forced shard: how many forced quorums have been mended. */
+    private static final String REGISTER = "mended";
+
+    private final Calls calls;
+    private final SpanReads spans;
+    private final int shard;
+    private final int forcedQuorums;
+    private int other;
+    private byte[] cursor = new byte[0];
+    private boolean done;
+
+    Mender(Calls calls, SpanReads spans, int shard, int forcedQuorums) {
+        this.calls = calls;
+        this.spans = spans;
+        this.shard = shard;
+        this.forcedQuorums = forcedQuorums;
+    }
+
+    boolean isFor(int count) {
+        return count == forcedQuorums;
+    }
+
+    /** The counts are compared for equality, as a restored ledger keeps its register and counts from zero again. */
+    CompletableFuture<Boolean> run() {
+        if (done) return completedFuture(true);
+        return calls.read(shard, new Query.GetRegister(REGISTER)).thenCompose(reply -> {
+            Register mended = ((Reply.Value) reply).register();
+            done = forcedQuorums == (mended.version() == 0 ? 0 : ByteBuffer.wrap(mended.value()).getInt());
+            if (done) return completedFuture(true);
+            byte[] count = ByteBuffer.allocate(Integer.BYTES).putInt(forcedQuorums).array();
+            return Futures.loop(true, _ -> page())
+                    .thenCompose(_ -> calls.write(shard, new Command.SetRegister(REGISTER, mended.version(), count)))
+                    .thenApply(_ -> true);
+        });
+    }
+
+    private CompletableFuture<Optional<Boolean>> page() {
+        if (other == shard) other++;
+        if (other >= calls.shards()) return completedFuture(Optional.empty());
+        return calls.read(other, new Query.Ties(shard, cursor)).thenCompose(reply -> {
+            Reply.Ties page = (Reply.Ties) reply;
+            return Futures.all(page.ties(), this::mend).thenApply(_ -> {
+                cursor = page.cursor();
+                if (cursor.length == 0) other++;
+                return Optional.of(true);
+            });
+        });
+    }
+
+    private CompletableFuture<Reply> mend(Reply.Ties.Tie tie) {
+        String id = tie.account();
+        return spans.home(id, 0)
+                .thenApply(found -> found.flatMap(home -> home.links().stream()
+                        .filter(link -> link.shard() == tie.shard()).findFirst()
+                        .map(link -> new Command.Remind.Memory(home.kind(), home.currency(), link))))
+                .thenCompose(memory -> calls.write(tie.shard(), new Command.Remind(id, memory.orElse(null))))
+                .thenCompose(reply -> reply instanceof Reply.Standing part
+                        ? calls.writeHome(id, new Command.Rejoin(id, part))
+                        : completedFuture(reply));
+    }
+}

@@ -1,0 +1,106 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * Brings a part and its home back into agreement after a forced quorum has lost writes of either. Rights that one side
+ * has received count as given, and the account borrows whatever no longer backs them. If nothing was lost, no step does
+ * harm, however late it comes.
+ */
+final class Mending {
+    private static final int ROWS_PER_PAGE = 500;
+
+    private final Territory territory;
+    private final AccountBook book;
+    private final Postings postings;
+    private final Spans spans;
+
+    Mending(Territory territory, AccountBook book, Postings postings, Spans spans) {
+        this.territory = territory;
+        this.book = book;
+        this.postings = postings;
+        this.spans = spans;
+    }
+
+    Reply ties(int other, byte[] cursor) {
+        Rows.Page<AccountRow> page = book.rows.page(cursor, _ -> true, ROWS_PER_PAGE);
+        List<Reply.Ties.Tie> ties = new ArrayList<>();
+        for (Rows.Row<AccountRow> row : page.rows()) {
+            String id = RowKeys.accountOf(row.key());
+            if (!(row.value().role() instanceof AccountRow.AtHome home)) {
+                ties.add(new Reply.Ties.Tie(id, territory.shard));
+            } else if (home.links() > 0 && book.link(book.get(id), other) != null) {
+                ties.add(new Reply.Ties.Tie(id, other));
+            }
+        }
+        return new Reply.Ties(ties, page.next());
+    }
+
+    Reply remind(Command.Remind command) {
+        String id = command.account();
+        Command.Remind.Memory home = command.home();
+        Account part = book.find(id);
+        if (part == null && home != null && used(home.link())) {
+            part = book.create(id, home.kind(), home.currency(),
+                    new AccountRow.Away(AccountRow.Phase.RETIRING, home.link().epoch(), 0));
+        }
+        if (part == null || !(part.role instanceof AccountRow.Away away)) return Reply.ABSENT;
+        if (home != null && home.link().counters().era() == part.counters.era()) {
+            Counters link = home.link().counters();
+            part.receive(link);
+            part.counters = part.counters.give(forgotten(part.counters, link));
+            // The home then finds that it has given these too.
+            if (!part.kind.unlimited()) part.counters = part.counters.receive(part.rights().negate().max(Exact.ZERO));
+        }
+        return new Reply.Standing(part.kind, part.currency, (Reply.Part) spans.part(id),
+                away.phase() == AccountRow.Phase.OPEN);
+    }
+
+    Reply rejoin(String id, Reply.Standing standing) {
+        Reply.Part part = standing.part();
+        if (part.shard() == territory.shard) return Reply.ABSENT;
+        Account home = book.find(id);
+        if (home == null) {
+            // Its entries are older than this, so it must be in every snapshot.
+            home = book.createHome(new AccountDefinition(id, standing.kind(), standing.currency(), 0, 0));
+            home.setHome(new Home(0, 0, 0, Exact.ZERO, Exact.ZERO));
+        }
+        if (!home.isHome()) return Reply.ABSENT;
+        Link link = book.link(home, part.shard());
+        if (link == null)
+            link = new Link(part.shard(), 0, new Counters(part.counters().era(), Exact.ZERO, Exact.ZERO), null);
+        if (link.counters().era() != part.counters().era()) return Reply.ABSENT;
+
+        Counters counters = link.counters().receive(link.counters().dueFrom(part.counters()));
+        book.setLink(home, link.with(counters));
+        Exact forgotten = forgotten(counters, part.counters());
+        while (!home.kind.unlimited() && home.rights().compareTo(forgotten) < 0) {
+            postings.borrowUpTo(home, forgotten);
+        }
+        counters = counters.give(forgotten);
+        Link.Frozen frozen = link.frozen();
+        boolean stillFrozen = frozen != null && !standing.open() && part.epoch() <= link.epoch()
+                && frozen.sums().equals(part.sums()) && counters.equals(part.counters().mirrored());
+        book.setLink(home,
+                new Link(part.shard(), Math.max(link.epoch(), part.epoch()), counters, stillFrozen ? frozen : null));
+        return Reply.OK;
+    }
+
+    /** A link that has done nothing may be to a part that was never opened. */
+    private static boolean used(Link link) {
+        return link.frozen() != null || !link.counters().equals(Counters.ZERO);
+    }
+
+    /** What the other side has received beyond what this side remembers giving. */
+    private static Exact forgotten(Counters own, Counters other) {
+        return other.received().subtract(own.given()).max(Exact.ZERO);
+    }
+}

@@ -1,0 +1,146 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.AccountView;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Transaction;
+
+/** Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say. */
+final class ForcedQuorumTest {
+    private static final long SEEDS = Long.getLong("simulation.seeds", 3000) / 10;
+
+    @Test
+    void accountsAreMended() {
+        LongStream.range(0, SEEDS).parallel().forEach(seed -> {
+            try {
+                new Story(seed).run();
+            } catch (RuntimeException | AssertionError failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+        });
+    }
+
+    private static final class Story {
+        static final long SECOND = 1_000_000;
+        static final long DAY = 86_400 * SECOND;
+        static final int SHARDS = 3;
+        static final String USD = Buyers.USD;
+
+        final World world;
+        final Gateway gateway;
+        final SplittableRandom random;
+        final List<Janitor> janitors;
+        final List<Recorded> payments = new ArrayList<>();
+        int keys;
+
+        Story(long seed) {
+            world = new World(seed, new LedgerRules(seed, DAY, DAY, DAY, SECOND), SHARDS, 0);
+            gateway = world.newGateway();
+            random = world.random;
+            janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();
+        }
+
+        void run() {
+            for (String id : Buyers.CUSTOMERS) {
+                world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, USD, 500, 0)));
+            }
+            for (String id : Buyers.MERCHANTS) {
+                world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.MERCHANT, USD, 0, 0)));
+            }
+            for (int forced = 1; forced <= 2; forced++) {
+                trade(30);
+                for (int shard : random.ints(random.nextInt(1, 3), 0, SHARDS).toArray()) {
+                    SimulatedShard loser = world.shards.get(shard);
+                    loser.loseAllBut(random.nextInt(forced == 1 ? 0 : loser.entries() * 3 / 4, loser.entries() + 1));
+                    janitors.get(shard).noteForcedQuorums(forced);
+                }
+                sweep(3);
+                trade(5);
+                sweep(3);
+                check();
+            }
+        }
+
+        void trade(int steps) {
+            for (int i = 0; i < steps; i++) {
+                String merchant = pick(Buyers.MERCHANTS);
+                long amount = random.nextLong(4, 60);
+                int kind = random.nextInt(10);
+                if (kind == 0) {
+                    sweep(2);
+                } else if (kind < 3) {
+                    payOut(merchant, amount);
+                } else if (kind < 5 && !payments.isEmpty()) {
+                    world.await(gateway.notify(pick(payments).id(), new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
+                } else if (submit(new Order.Payment(pick(Buyers.CUSTOMERS), merchant, amount, 3, USD,
+                        Metadata.NONE)) instanceof Outcome.Applied<Recorded> paid) {
+                    payments.add(paid.value());
+                }
+            }
+        }
+
+        void check() {
+            Map<String, Long> balances = new TreeMap<>();
+            for (SimulatedShard shard : world.shards) {
+                for (long position = 1; position <= shard.store.lastPosition(); position++) {
+                    for (Entry entry : Transaction.CODEC.decode(shard.store.read(position)).entries()) {
+                        balances.merge(entry.account(), entry.amount(), Long::sum);
+                    }
+                }
+            }
+            balances.forEach((id, balance) -> assertThat(account(id).balance().longValueExact()).as(id)
+                    .isEqualTo(balance));
+            balances.keySet().stream().filter(id -> !id.startsWith("funding:") && !id.startsWith("owed:"))
+                    .forEach(id -> {
+                        assertThat(account(id).balance().signum()).as(id).isNotNegative();
+                        long available = account(id).available().longValueExact();
+                        assertThat(payOut(id, Math.max(1, available + 1))).as(id).isInstanceOf(Outcome.Refused.class);
+                        if (available > 0 && !Buyers.CUSTOMERS.contains(id)) {
+                            assertThat(payOut(id, available)).as(id).isInstanceOf(Outcome.Applied.class);
+                        }
+                    });
+        }
+
+        AccountView account(String id) {
+            return world.await(gateway.account(id)).orElseThrow();
+        }
+
+        Outcome<Recorded> payOut(String id, long amount) {
+            return submit(new Order.Transfer(id, "funding:USD", amount, USD, Metadata.NONE));
+        }
+
+        Outcome<Recorded> submit(Order order) {
+            return world.await(gateway.submit("key-" + keys++, order));
+        }
+
+        void sweep(int rounds) {
+            for (int round = 0; round < rounds; round++) {
+                janitors.forEach(Janitor::run);
+                world.pass(SECOND);
+            }
+        }
+
+        <T> T pick(List<T> from) {
+            return from.get(random.nextInt(from.size()));
+        }
+    }
+}
