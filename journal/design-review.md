@@ -64,11 +64,11 @@ fill their waits, but was not tried: they would then starve each other's electio
 
 | What | Why it stays |
 |---|---|
-| A forced quorum that loses a shard's joining of a span leaves that part out of the account's balance, later payments included. Nothing repairs it | It needs an operator's order and a write in the lost tail. A repair must also rebuild the counters of rights |
-| If the clocks of a majority jump ahead by more than the retention, keys expire and a retry pays again. One bad time server can do that | Ignoring jumps by the monotonic clock fails after a suspend, and knows nothing after a restart. Limiting how fast keys expire for each tick would work, but changes what retention means, and there was no time to check it under faults |
-| A requested refund without the processor's id is counted again when its notice comes | Nothing tells the two apart. The docs say to pass either id |
-| A Stripe refund in another currency that comes before its payment moves its number of units | A parked fact has no currency. One that comes after is now compared first, and moves nothing |
+| A forced quorum that loses a shard's joining of a span leaves that part out of the account's balance, later payments included. Nothing repairs it | It needs an operator's order and a write in the lost tail. A repair must also rebuild the counters of rights. **Since fixed:** see [mending](mending.md) |
+| If the clocks of a majority jump ahead by more than the retention, keys expire and a retry pays again. One bad time server can do that | Ignoring jumps by the monotonic clock fails after a suspend, and knows nothing after a restart. Limiting how fast keys expire for each tick would work, but changes what retention means, and there was no time to check it under faults. **Since fixed:** see [a key's age](key-age.md) |
+| A requested refund without the processor's id is counted again when its notice comes | Nothing tells the two apart. The docs say to pass either id. **Since fixed:** see [refund notices](refund-notices.md) |
+| A Stripe refund in another currency that comes before its payment moves its number of units | A parked fact has no currency. One that comes after is now compared first, and moves nothing. **Since fixed:** a fact carries the currency that it assumes, after its id, so no stored form changed; the shard compares it when the two meet |
 | A body is read before its API key is checked, so a few slow uploads can fill an event loop's budget for 30 s | Signed notifications have the same exposure. It needs a budget for each peer |
-| The janitor joins any move that lasts over a second, which doubles its copying; and it walks retired parts at 1,000 a second, so after growth an idle part may retire hours late | Since fixed: it waits while claims are being copied, and a long sweep speeds up (5,000 pages in about 600 s, not 5,000) |
+| The janitor joins any move that lasts over a second, which doubles its copying; and it walks retired parts at 1,000 a second, so after growth an idle part may retire hours late | **Since fixed:** it waits while claims are being copied, and a long sweep speeds up (5,000 pages in about 600 s, not 5,000) |
 | A page of balances carries each account's whole span, which could pass the network's limit with 1,000 merchants on some 700 shards | A smaller `limit` works, and no test here reaches that size |
 | A leader answers a frame before the entry's last check for overdrafts | That check fails only on a bug, and waiting for it would delay every frame of an entry |
