@@ -28,3 +28,6 @@ replaced.
   Three fixes were weighed. Clearing the flag on any resent frame could call a true replay a first answer, which is the
   worse mistake. A nonce under each key costs disk for 65 billion keys. So frames carry an id, and each replica remembers in
   memory which calls of the last 16,384 frames came first. A replica that restarts in between forgets, and says "replayed".
+  So does the rare call that the frame's first copy could not decide and its second did. Crediting that to the node's next
+  try could give two first answers, and skipping the second copy would let unreplicated memory decide what is applied. Both
+  cases stay, and the promises say what the header means.

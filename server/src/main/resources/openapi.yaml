@@ -819,7 +819,9 @@ components:
 
   headers:
     Idempotent-Replayed:
-      description: Present when the status and body are those of an earlier answer, byte for byte.
+      description: >-
+        Present when the key's result was already recorded. The status and body are those of every other answer, byte for
+        byte. During a fault, the only answer that you get may have it.
       schema: {const: 'true'}
 
   responses:

@@ -73,7 +73,8 @@ final class ForcedQuorumTest {
                     loser.loseAllBut(random.nextInt(forced == 1 ? 0 : loser.entries() * 3 / 4, loser.entries() + 1));
                     janitors.get(shard).noteForcedQuorums(forced);
                 }
-                sweep(3);
+                race();
+                sweep(4);
                 trade(5);
                 sweep(3);
                 check();
@@ -96,6 +97,23 @@ final class ForcedQuorumTest {
                     payments.add(paid.value());
                 }
             }
+        }
+
+        /** Requests before and during the mending may be refused as retryable, but must do no lasting harm. */
+        void race() {
+            for (int i = random.nextInt(12); i > 0; i--) {
+                String merchant = pick(Buyers.MERCHANTS);
+                Order order = random.nextBoolean()
+                        ? new Order.Transfer(merchant, "funding:USD", random.nextLong(1, 60), USD, Metadata.NONE)
+                        : new Order.Payment(pick(Buyers.CUSTOMERS), merchant, 9, 3, USD, Metadata.NONE);
+                Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5);
+                String key = "key-" + keys++;
+                world.scheduler.after(random.nextLong(30_000), () -> {
+                    gateway.submit(key, order);
+                    if (!payments.isEmpty()) gateway.notify(pick(payments).id(), fact);
+                });
+            }
+            world.pass(random.nextLong(20_000));
         }
 
         void check() {
