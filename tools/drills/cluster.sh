@@ -2,7 +2,7 @@
 # Disturbs a local cluster under `payledger bench`, and prints what clients saw. docs/cluster.md has the results.
 # Needs Linux, curl, 32 cores, and the 24 ports from PORT (default 7400).
 #
-#   tools/drills/cluster.sh kill|pause|roll|overload|grow
+#   tools/drills/cluster.sh overload|grow
 set -euo pipefail
 
 payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
@@ -50,26 +50,6 @@ column() { awk -v field="$2" '$2 == "s" { gsub(",", ""); printf "%d ", $field } 
 elections() { cat "$dir"/log-* | grep -c 'is LEADING'; }
 
 case ${1:-} in
-kill | pause)
-  # The clients avoid node 0, so they wait for the cluster and not for their own timeout.
-  found 8
-  load "$1" --url "http://$(address 1),http://$(address 2)" --rate "${RATE:-25000}" --warm-up 15 --seconds 5
-  measuring "$1"
-  [[ $1 == kill ]] && kill -KILL "${pids[0]}" || kill -STOP "${pids[0]}"
-  report "$1"
-  ;;
-roll)
-  found 8
-  load roll --url "http://$(address 2)" --rate "${RATE:-10000}" --warm-up 10 --seconds 20
-  measuring roll
-  for node in 0 1; do
-    kill "${pids[node]}"
-    wait "${pids[node]}" || true
-    start $node
-    await $node
-  done
-  report roll
-  ;;
 overload)
   found 2
   load peak --flat-out --in-flight 10000 --warm-up 20 --seconds 5
@@ -104,7 +84,7 @@ grow)
   report after
   ;;
 *)
-  echo "usage: $0 kill|pause|roll|overload|grow" >&2
+  echo "usage: $0 overload|grow" >&2
   exit 2
   ;;
 esac

@@ -31,12 +31,14 @@ public final class Gossip {
         private volatile long heardNanos = System.nanoTime();
         private volatile boolean answering;
         private volatile boolean asked;
+        private volatile boolean warm;
         private volatile List<Integer> fitToLead = List.of();
     }
 
     private final Network network;
     private final Maps maps;
     private final MedianClock clock;
+    private final Warmth warmth = Warmth.ofThisProcess();
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
     private volatile List<Integer> neighbours = List.of();
     private volatile List<Integer> witnesses = List.of();
@@ -57,7 +59,8 @@ public final class Gossip {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping() -> responder
                         .reply(Codec.of(Pong.class)
-                                .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get())));
+                                .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get(),
+                                        warmth.isWarm())));
                 case Question.Trade(ClusterMap map) -> {
                     maps.offer(map);
                     responder.reply(ClusterMap.CODEC.encode(maps.current()));
@@ -89,6 +92,11 @@ public final class Gossip {
         return contact(node).answering && contact(node).fitToLead.contains(shard);
     }
 
+    /** Whether a neighbour has just started, and would serve more slowly than this node. */
+    boolean isColder(int node) {
+        return warmth.isSeasoned() && !contact(node).warm;
+    }
+
     /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */
     boolean takeSilence(int node, Duration silence) {
         Contact contact = contact(node);
@@ -99,6 +107,7 @@ public final class Gossip {
     }
 
     private void tick() {
+        warmth.look();
         followMap();
         boolean due = ++ticks % TICKS_PER_PING == 0;
         for (int node : neighbours) {
@@ -140,6 +149,7 @@ public final class Gossip {
     private void heard(int node, Contact contact, Pong pong) {
         clock.heard(node, pong.clockMicros());
         contact.fitToLead = pong.fitToLead();
+        contact.warm = pong.warm();
         contact.heardNanos = System.nanoTime();
         heardNanos = contact.heardNanos;
         if (pong.mapVersion() != maps.current().version()) {

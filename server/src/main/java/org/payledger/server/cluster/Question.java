@@ -22,8 +22,11 @@ sealed interface Question {
     @Tag(3)
     record Survey(List<Integer> nodes) implements Question {}
 
-    /** @param fitToLead the shards that the node is caught up on; none if it is stopping */
-    record Pong(long clockMicros, long mapVersion, List<Integer> fitToLead) {}
+    /**
+     * @param fitToLead the shards that the node is caught up on; none if it is stopping
+     * @param warm see {@link Warmth}
+     */
+    record Pong(long clockMicros, long mapVersion, List<Integer> fitToLead, boolean warm) {}
 
     record Reports(List<NodeReport> reports) {}
 

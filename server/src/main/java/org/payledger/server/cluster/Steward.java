@@ -20,6 +20,8 @@ public final class Steward {
     /** The wait doubles up to this while handovers do not last, so a sick node is not made leader again and again. */
     private static final long MAX_TENURE_NANOS = Duration.ofSeconds(64).toNanos();
 
+    /** An heir must stay caught up and warm for this long. One that has only just caught up may have seconds to apply. */
+    private static final long PROBATION_NANOS = Duration.ofMillis(1_500).toNanos();
     /** Nodes that start together change the goal several times, and a copy to the wrong one cannot be called back. */
     private static final long GOAL_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -30,6 +32,7 @@ public final class Steward {
     private final int shard;
     private final Replica<?> replica;
     private long followedNanos = System.nanoTime();
+    private long unfitNanos = followedNanos;
     private long handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
     private long tenureNanos = TENURE_NANOS;
     private List<Integer> goal = List.of();
@@ -49,6 +52,9 @@ public final class Steward {
         }
         reportSilentNodes();
         Optional<Step> likely = next(node.maps().current());
+        if (!(likely.orElse(null) instanceof Step.HandOver(int heir)) || node.gossip().isColder(heir)) {
+            unfitNanos = System.nanoTime();
+        }
         if (isGoalNew() || likely.isEmpty()) return;
         if (likely.get() instanceof Step.HandOver(int heir)) {
             handOver(heir);
@@ -65,8 +71,10 @@ public final class Steward {
     public CompletableFuture<Void> resign() {
         ReplicaStatus status = replica.status();
         if (status.phase() != ReplicaStatus.Phase.LEADING) return CompletableFuture.completedFuture(null);
-        var heirs = status.members().stream()
+        var fit = status.members().stream()
                 .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
+        var warm = fit.stream().filter(other -> !node.gossip().isColder(other)).toList();
+        var heirs = warm.isEmpty() ? fit : warm;
         return heirs.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : replica.transferLeadership(heirs.get(shard / status.members().size() % heirs.size()));
@@ -82,7 +90,7 @@ public final class Steward {
     private void handOver(int heir) {
         long now = System.nanoTime();
         if (now - handedNanos >= 2 * MAX_TENURE_NANOS) tenureNanos = TENURE_NANOS;
-        if (now - followedNanos < tenureNanos) return;
+        if (now - followedNanos < tenureNanos || now - unfitNanos < PROBATION_NANOS) return;
         followedNanos = now;
         handedNanos = now;
         tenureNanos = Math.min(2 * tenureNanos, MAX_TENURE_NANOS);

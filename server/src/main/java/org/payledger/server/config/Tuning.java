@@ -59,9 +59,9 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
         return Duration.ofSeconds(requireNonNullElse(rebuildAfterSeconds, 600));
     }
 
-    /** How long a stopping node goes on serving with its health at 503, for a load balancer to notice. */
-    public Duration stopDelay() {
-        return Duration.ofSeconds(requireNonNullElse(stopDelaySeconds, 0));
+    /** Null if a stopping node is to judge by the health checks that it gets. */
+    public @Nullable Duration stopDelay() {
+        return stopDelaySeconds == null ? null : Duration.ofSeconds(stopDelaySeconds);
     }
 
     private static void atLeast(String name, @Nullable Integer value, int least) {

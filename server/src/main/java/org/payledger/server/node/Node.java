@@ -3,6 +3,7 @@ package org.payledger.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
@@ -35,6 +37,7 @@ import org.payledger.net.Address;
 import org.payledger.net.Gathering;
 import org.payledger.net.NettyNetwork;
 import org.payledger.server.api.ApiServer;
+import org.payledger.server.api.Traffic;
 import org.payledger.server.audit.Auditor;
 import org.payledger.server.backup.CutRoutes;
 import org.payledger.server.backup.Cuts;
@@ -74,6 +77,8 @@ public final class Node implements AutoCloseable {
     public static final String VERSION = requireNonNullElse(Node.class.getPackage().getImplementationVersion(),
             "development");
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long FIND_LEADER_MILLIS = 1_000;
+    private static final long CATCH_UP_MILLIS = 10_000;
     private static final long HAND_OVER_MILLIS = 1_500;
     private static final long LAST_CHECKPOINT_MILLIS = 10_000;
 
@@ -87,7 +92,7 @@ public final class Node implements AutoCloseable {
     private final Gossip gossip;
     private final Caretaker caretaker;
     private final Auditor auditor;
-    private final ApiServer api;
+    private volatile @Nullable ApiServer api;
     private volatile boolean stopping;
 
     /** Starts the node, and returns once it listens. It is ready when its replicas have caught up. */
@@ -146,12 +151,20 @@ public final class Node implements AutoCloseable {
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, Duration.ZERO),
                 loops("http", tuning.httpLoops(), tuning.gather()),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
-        api = keep(ApiServer.start(new ApiServer.Options(listener, this::gatewayOn, this::isReady, registry,
-                clusterTime, config.apiKeyHash(),
-                config.webhookSecrets(),
-                directory.apiKeys()), routes));
+        var balancers = Balancers.of(registry);
         gossip.start(thread, this::fitToLead, census);
-        started.push(() -> Thread.sleep(tuning.stopDelay()));
+        awaitCatchingUp();
+        api = keep(ApiServer
+                .start(new ApiServer.Options(listener, this::gatewayOn, () -> balancers.checked(isReady()), registry,
+                        clusterTime, config.apiKeyHash(),
+                        config.webhookSecrets(),
+                        directory.apiKeys()), routes));
+        started.push(() -> {
+            Duration chosen = tuning.stopDelay();
+            if (chosen != null) Thread.sleep(chosen);
+            while (chosen == null && balancers.mayStillSend())
+                Thread.sleep(100);
+        });
         started.push(() -> await(caretaker.resign(), HAND_OVER_MILLIS));
         LOG.info("Node {} of payledger {} listens on {}", config.node(), VERSION, config.httpListen());
     }
@@ -170,6 +183,20 @@ public final class Node implements AutoCloseable {
         LOG.info("Node {} has stopped", config.node());
     }
 
+    /**
+     * Lets the replicas catch up before clients compete with them. Until then a client is refused at once and tries
+     * another node. A replica that finds no leader is not waited for, since the other shards may be serving.
+     */
+    private void awaitCatchingUp() {
+        for (long start = System.nanoTime();; LockSupport.parkNanos(MILLISECONDS.toNanos(20))) {
+            long waitedMillis = NANOSECONDS.toMillis(System.nanoTime() - start);
+            boolean behind = hosts.all().stream().map(host -> host.replica().status())
+                    .anyMatch(status -> !status.caughtUp()
+                            && (status.leader() != ReplicaStatus.NO_LEADER || waitedMillis < FIND_LEADER_MILLIS));
+            if (!behind || waitedMillis > CATCH_UP_MILLIS) return;
+        }
+    }
+
     /** True on one node at a time, apart from short overlaps, so it picks the node for work that the cluster needs once. */
     private boolean leadsFirstShard() {
         ShardHost first = hosts.get(0);
@@ -179,7 +206,7 @@ public final class Node implements AutoCloseable {
     private boolean isReady() {
         // A leader has a majority, even if a forced quorum has left it no other node to hear from.
         boolean inTouch = gossip.isInTouch() || hosts.all().stream().anyMatch(ShardHost::leads);
-        return !stopping && inTouch && caretaker.isCaughtUp()
+        return api != null && !stopping && inTouch && caretaker.isCaughtUp()
                 && maps.current().member(config.node()).state() != Member.State.REMOVED;
     }
 
@@ -194,7 +221,8 @@ public final class Node implements AutoCloseable {
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
                     host.usage().diskBytes(), status.problem());
         }).toList();
-        var traffic = api.traffic();
+        ApiServer listening = api;
+        var traffic = listening == null ? new Traffic.Recent(0, 0, 0) : listening.traffic();
         return new NodeReport(config.node(), VERSION, isReady(), clock.ownMicros(),
                 Math.round(traffic.paymentsPerSecond()),
                 Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas,

@@ -1,0 +1,56 @@
+package org.payledger.server.cluster;
+
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Whether this process has compiled the code that its load runs. Until then it is several times slower, and a shard
+ * that it led would fall behind. One thread calls {@link #look}, and any may ask.
+ */
+final class Warmth {
+    private static final long WINDOW_MILLIS = 1_000;
+    /** A window in which the compilers worked for less than this is calm. */
+    private static final long CALM_MILLIS = 250;
+    private static final long SEASONED_MILLIS = 30_000;
+
+    private final LongSupplier millis;
+    private final LongSupplier compilingMillis;
+    private final long startMillis;
+    private long windowMillis;
+    private long compiledMillis;
+    private volatile boolean warm;
+
+    Warmth(LongSupplier millis, LongSupplier compilingMillis) {
+        this.millis = millis;
+        this.compilingMillis = compilingMillis;
+        startMillis = millis.getAsLong();
+        windowMillis = startMillis;
+        compiledMillis = compilingMillis.getAsLong();
+    }
+
+    static Warmth ofThisProcess() {
+        var compiler = ManagementFactory.getCompilationMXBean();
+        return new Warmth(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                compiler == null ? () -> 0 : compiler::getTotalCompilationTime);
+    }
+
+    /** Call it several times a second. */
+    void look() {
+        long now = millis.getAsLong();
+        if (now - windowMillis < WINDOW_MILLIS) return;
+        long compiled = compilingMillis.getAsLong();
+        warm = compiled - compiledMillis < CALM_MILLIS;
+        windowMillis = now;
+        compiledMillis = compiled;
+    }
+
+    /** True after a calm window, and in any case once the process is seasoned. */
+    boolean isWarm() {
+        return warm || isSeasoned();
+    }
+
+    boolean isSeasoned() {
+        return millis.getAsLong() - startMillis >= SEASONED_MILLIS;
+    }
+}
