@@ -114,9 +114,7 @@ final class Forest {
     }
 
     private void refresh(int tree) {
-        TreeReader old = reader.trees[tree];
-        reader.trees[tree] = TreeReader.following(active[tree], trees[tree]);
-        old.close();
+        reader.replace(tree, TreeReader.following(active[tree], trees[tree]));
     }
 
     private void awaitRoom() {

@@ -15,8 +15,12 @@ final class JournalPage {
 
     static byte[] key(long position) {
         byte[] key = new byte[Long.BYTES];
-        Bytes.putLong(key, 0, (position - 1) / RECORDS);
+        Bytes.putLong(key, 0, numberOf(position));
         return key;
+    }
+
+    private static long numberOf(long position) {
+        return (position - 1) / RECORDS;
     }
 
     static int indexOf(long position) {
@@ -43,16 +47,51 @@ final class JournalPage {
         return at;
     }
 
-    static byte[] record(Row page, int index) {
-        int start = page.valueOffset + Bytes.getInt(page.value, page.valueOffset);
-        int at = page.valueOffset + HEADER_BYTES;
-        int length = 0;
-        for (int i = 0; i <= index; i++) {
-            start += length;
-            length = page.value[at] & 0x7F;
-            for (int shift = 7; page.value[at++] < 0; shift += 7)
-                length |= (page.value[at] & 0x7F) << shift;
+    /** Reads one page's records. Reading them in order costs no search. */
+    static final class Reader {
+        private Row page = new Row();
+        private long number = -1;
+        private int nextIndex;
+        private int nextLength;
+        private int nextRecord;
+
+        boolean holds(long position) {
+            return number == numberOf(position);
         }
-        return Arrays.copyOfRange(page.value, start, start + length);
+
+        /** The row must stay valid until the next page is opened, or this one is closed. */
+        void open(long position, Row row) {
+            page = row;
+            number = numberOf(position);
+            rewind();
+        }
+
+        void close() {
+            number = -1;
+        }
+
+        byte[] record(long position) {
+            int index = indexOf(position);
+            if (index < nextIndex) rewind();
+            int at = nextLength;
+            int start = nextRecord;
+            int length = 0;
+            for (int i = nextIndex; i <= index; i++) {
+                start += length;
+                length = page.value[at] & 0x7F;
+                for (int shift = 7; page.value[at++] < 0; shift += 7)
+                    length |= (page.value[at] & 0x7F) << shift;
+            }
+            nextIndex = index + 1;
+            nextLength = at;
+            nextRecord = start + length;
+            return Arrays.copyOfRange(page.value, start, start + length);
+        }
+
+        private void rewind() {
+            nextIndex = 0;
+            nextLength = page.valueOffset + HEADER_BYTES;
+            nextRecord = page.valueOffset + Bytes.getInt(page.value, page.valueOffset);
+        }
     }
 }

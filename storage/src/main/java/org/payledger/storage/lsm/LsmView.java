@@ -14,6 +14,7 @@ final class LsmView implements StoreView {
     final byte[][] journalTail;
     long lastPosition;
     private final Path home;
+    private final JournalPage.Reader page = new JournalPage.Reader();
     private boolean closed;
 
     LsmView(Path home, TreeReader[] trees, byte[][] journalTail, long lastPosition) {
@@ -60,9 +61,20 @@ final class LsmView implements StoreView {
         }
         int index = JournalPage.indexOf(position);
         if (position > lastPosition - lastPosition % JournalPage.RECORDS) return journalTail[index];
-        Row page = trees[Shape.JOURNAL].find(JournalPage.key(position));
-        if (page == null) throw new DamagedStore(home, "journal position " + position + " is missing");
-        return JournalPage.record(page, index);
+        if (!page.holds(position)) {
+            page.close();
+            Row row = trees[Shape.JOURNAL].find(JournalPage.key(position));
+            if (row == null) throw new DamagedStore(home, "journal position " + position + " is missing");
+            page.open(position, row);
+        }
+        return page.record(position);
+    }
+
+    /** Puts a later reader of a tree in place of the present one. */
+    void replace(int tree, TreeReader next) {
+        if (tree == Shape.JOURNAL) page.close();
+        trees[tree].close();
+        trees[tree] = next;
     }
 
     @Override
