@@ -15,14 +15,20 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.store.StoreReader;
 
 /** Reads a journal in order, through any number of views. Checks each transaction's sum, and the hash chain. */
 final class JournalReader {
     private static final int MAX_BROKEN_STRETCHES = 4;
+    private static final Codec<Head> HEADS = Codec.of(Head.class);
 
     /** The positions from {@code first} to {@code last}, both included. */
     record Stretch(long first, long last) {}
+
+    /** What a {@link Transaction} starts with. */
+    private record Head(long time, Cause cause) {}
 
     private final Findings findings;
     private final Consumer<Recorded> observer;
@@ -77,16 +83,49 @@ final class JournalReader {
             byte[] bytes = view.read(position + 1);
             Recorded recorded = decode(findings.shard(), ++position, bytes);
             if (recorded == null) {
-                findings.add(Finding.Kind.UNREADABLE, "the record at position " + position, "is not a transaction");
+                unreadable();
             } else {
-                if (recorded.time() != runTime) endRun();
-                runTime = recorded.time();
+                enter(recorded.time(), recorded.cause());
                 check(view, recorded, sink);
             }
-            if (!inRun) run.update(chain);
-            inRun = true;
-            run.update(bytes);
+            hash(bytes);
         }
+        return finish(view);
+    }
+
+    /** Reads to the end of a view, checking only the chain. */
+    void skim(StoreReader view) {
+        while (position < view.lastPosition()) {
+            byte[] bytes = view.read(position + 1);
+            position++;
+            try {
+                Head head = HEADS.read(new Decoder(bytes));
+                enter(head.time, head.cause);
+            } catch (MalformedException e) {
+                unreadable();
+            }
+            hash(bytes);
+        }
+        finish(view);
+    }
+
+    private void unreadable() {
+        findings.add(Finding.Kind.UNREADABLE, "the record at position " + position, "is not a transaction");
+    }
+
+    private void enter(long time, Cause cause) {
+        if (time != runTime) endRun();
+        runTime = time;
+        if (cause instanceof Cause.Seal seal) vouch(seal.chain(), seal.totals(), position - 1);
+    }
+
+    private void hash(byte[] record) {
+        if (!inRun) run.update(chain);
+        inRun = true;
+        run.update(record);
+    }
+
+    private boolean finish(StoreReader view) {
         if (position < view.lastPosition()) return false;
         // A view lies between log entries, so no later record has the same time.
         endRun();
@@ -102,7 +141,6 @@ final class JournalReader {
 
     private void check(StoreReader view, Recorded recorded, Figure.Sink sink) {
         switch (recorded.cause()) {
-            case Cause.Seal seal -> vouch(seal.chain(), seal.totals(), position - 1);
             case Cause.Hold hold -> sink.add(hold.customer(), hold.currency(), Figure.RESERVED, hold.amount());
             case Cause.HoldEnd end -> release(view, recorded, end.hold(), sink);
             case Cause.Payment payment when payment.hold() != null -> release(view, recorded, payment.hold(), sink);

@@ -10,8 +10,9 @@ import org.payledger.storage.StoreView;
 /**
  * The continuous audit of one local replica, and its scrub. Each round reads the records written since the last.
  *
- * <p>The leader also checks the balances of each {@link Interval}. That is the costly check, and what it looks for is a
- * fault in the posting code, which every replica would share.
+ * <p>Every replica checks its hash chain, and compares it with its peers'. Only the leader checks each transaction's sum
+ * and the balances of each {@link Interval}. Those are the costly checks, and what they look for is a fault in the
+ * posting code, which every replica would share.
  */
 final class Watch implements AutoCloseable {
     /** An account is read twice in each, however often it is posted to, but a long one pins more of the store. */
@@ -80,7 +81,11 @@ final class Watch implements AutoCloseable {
         if (interval != null && fresh > MAX_TALLIED_RECORDS) close();
         boolean leads = site.leads(findings.shard());
         List<byte[]> replaced = leads ? site.replacedRows(findings.shard(), view.lastPosition()) : List.of();
-        tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.sink());
+        if (leads || interval != null) {
+            tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.sink());
+        } else {
+            tail.skim(view);
+        }
         if (broken.isEmpty()) broken = tail.broken();
         int accounts = 0;
         if (interval != null) {

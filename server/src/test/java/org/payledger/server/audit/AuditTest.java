@@ -244,6 +244,22 @@ class AuditTest {
     }
 
     @Test
+    void aFollowerFindsANewRecordThatDoesNotMatchItsChain() {
+        try (Watch watch = watch(1, homeOf("c1"))) {
+            while (count("scrubs") == 0) {
+                round(watch, 1);
+            }
+            trade(3);
+            round(watch, 1);
+            assertThat(watch.allFindings()).isEmpty();
+            Recorded paid = submit(payment("c1"));
+            alterRecord(paid, paid.cause(), 1);
+            round(watch, 1);
+            assertThat(brief(watch.allFindings())).containsExactly("1 CHAIN the journal");
+        }
+    }
+
+    @Test
     void anAlteredPastBalanceIsNamed() {
         for (int i = 0; i < 100; i++) {
             submit(payment("c8"));
