@@ -1,9 +1,6 @@
 package org.payledger.ledger.codec;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,26 +67,31 @@ interface Composite {
 
     /** The member's {@link Tag}, then the member. */
     final class OfSealed implements Composite {
-        private record Member(int tag, Codec<Object> codec) {}
+        private record Member(Class<?> type, int tag, Codec<Object> codec) {}
 
-        private final Map<Class<?>, Member> byClass = new HashMap<>();
+        private final Member[] members;
         private final @Nullable Member[] byTag = new Member[256];
 
         OfSealed(Class<?> type) {
-            for (Class<?> permitted : type.getPermittedSubclasses()) {
+            Class<?>[] types = type.getPermittedSubclasses();
+            members = new Member[types.length];
+            for (int i = 0; i < types.length; i++) {
+                Class<?> permitted = types[i];
                 Tag tag = permitted.getAnnotation(Tag.class);
                 if (tag == null || byTag[tag.value()] != null) {
                     throw new IllegalStateException(permitted + " needs a tag of its own");
                 }
-                Member member = new Member(tag.value(), new Codec<>(Handles.of(permitted)));
-                byTag[tag.value()] = member;
-                byClass.put(permitted, member);
+                members[i] = new Member(permitted, tag.value(), new Codec<>(Handles.of(permitted)));
+                byTag[tag.value()] = members[i];
             }
         }
 
         @Override
         public void write(Encoder out, Object value) {
-            Member member = Objects.requireNonNull(byClass.get(value.getClass()));
+            // The common members are declared first, so this is quicker than a hash table.
+            Member member = members[0];
+            for (int i = 1; member.type != value.getClass(); i++)
+                member = members[i];
             out.writeByte(member.tag);
             member.codec.write(out, value);
         }

@@ -15,12 +15,14 @@ final class Lookahead {
     private static final int COMMANDS = 32;
 
     private final Store store;
+    private final Header header;
     private final List<byte[]> claims = new ArrayList<>();
     private final List<byte[]> results = new ArrayList<>();
     private final List<byte[]> accounts = new ArrayList<>();
     private final List<byte[]> states = new ArrayList<>();
 
-    Lookahead(Store store) {
+    Lookahead(Store store, Header header) {
+        this.header = header;
         this.store = store;
     }
 
@@ -39,6 +41,7 @@ final class Lookahead {
     private void note(Command command) {
         if (command instanceof Command.ClaimKey claim) {
             claims.add(RowKeys.key(claim.key()));
+            if (claim.order() != null) results.add(RowKeys.result(header.clock, claim.key().digest()));
             note(claim.order());
         } else if (command instanceof Command.Execute execute) {
             results.add(RowKeys.result(execute.claimTime(), execute.key().digest()));
