@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
@@ -15,8 +17,6 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.shard.Header;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.store.StoreReader;
 
 /** Reads a journal in order, through any number of views. Checks each transaction's sum, and the hash chain. */

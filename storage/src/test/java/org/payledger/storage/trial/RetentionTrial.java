@@ -13,12 +13,14 @@ import org.payledger.storage.files.Disk;
 
 /**
  * One replica with a month of payments. The arguments are a directory, the number of customers, and then any of these
- * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; {@code retry} a thousand of the
- * oldest keys; {@code pay=N} new payments; {@code expire=N}, which pays while twelve days pass, and so ten days of keys expire.
+ * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; retry the
+ * {@code first} key; {@code retry} some of the oldest at random; {@code pay=N} new payments; {@code pay=N=D}, which spreads them over D days, so that old keys may expire.
  */
 public final class RetentionTrial {
     private static final long DAY_MICROS = 86_400_000_000L;
-    private static final int RETRIES = 1_000;
+    private static final int RETRIES = 2_000;
+    /** The keys of the first day, if the month had 195 million. */
+    private static final int OLDEST = 6_500_000;
 
     private final DurableStore store;
     private final ShardDriver driver;
@@ -50,21 +52,24 @@ public final class RetentionTrial {
                 driver.checkpoint().join();
             }
             case "load" -> pay("load", 0, Long.parseLong(step[1]), 30 * DAY_MICROS);
+            case "first" -> {
+                driver.retry(0);
+                System.out.printf("first answer %d ms after the process began%n",
+                        ManagementFactory.getRuntimeMXBean().getUptime());
+            }
             case "retry" -> retry();
-            case "pay" -> pay("pay", fresh, Long.parseLong(step[1]), 10 * Long.parseLong(step[1]));
-            case "expire" -> pay("expire", fresh, Long.parseLong(step[1]), 12 * DAY_MICROS);
+            case "pay" -> pay("pay", fresh, Long.parseLong(step[1]),
+                    step.length > 2 ? (long) (Double.parseDouble(step[2]) * DAY_MICROS) : 10 * Long.parseLong(step[1]));
             default -> throw new IllegalArgumentException("no step called " + step[0]);
         }
     }
 
     private void retry() {
         long[] nanos = new long[RETRIES];
-        driver.retry(RETRIES * 1_000L);
-        System.out.printf("first retry answered %d ms after the process began%n",
-                ManagementFactory.getRuntimeMXBean().getUptime());
+        SplittableRandom random = new SplittableRandom();
         for (int i = 0; i < RETRIES; i++) {
             long start = System.nanoTime();
-            driver.retry(i * 1_000L);
+            driver.retry(random.nextInt(OLDEST));
             nanos[i] = System.nanoTime() - start;
         }
         System.out.println("retry: " + percentiles(nanos));
