@@ -118,6 +118,16 @@ final class Calls {
         return atOwner(SlotMap.slotOf(account), shard -> write(shard, command));
     }
 
+    /** Runs a task after the work that is ready now. */
+    void soon(Runnable task) {
+        port.soon(task);
+    }
+
+    /** Runs a task after a delay. */
+    void after(long millis, Runnable task) {
+        port.after(millis, task);
+    }
+
     /** Waits before a further try: not at all for the first two, and then longer each time. */
     CompletableFuture<Boolean> pause(int tries) {
         if (tries < 2) return completedFuture(true);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.AccountDefinition;
@@ -77,18 +78,31 @@ public final class Gateway {
 
     /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */
     public CompletableFuture<Outcome<Recorded>> submit(String key, Order order) {
-        return keyed.submit(key, order);
+        return submit(key, order, Errands.ALWAYS);
+    }
+
+    /** @param wanted whether the caller still waits; if not, an order that meets contention is left undecided */
+    public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, BooleanSupplier wanted) {
+        return keyed.submit(key, order, wanted);
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {
+        return notify(payment, fact, Errands.ALWAYS);
+    }
+
+    public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact, BooleanSupplier wanted) {
         return errands.run(aids -> {
             Command command = new Command.Notify(payment, fact, aids);
             return aids.isEmpty() ? calls.start(payment.shard(), command) : calls.write(payment.shard(), command);
-        }).thenApply(KeyedRequests::delivery);
+        }, wanted).thenApply(KeyedRequests::delivery);
     }
 
     public CompletableFuture<Delivery> notifyByKey(String key, Fact fact) {
-        return keyed.notify(key, fact);
+        return notifyByKey(key, fact, Errands.ALWAYS);
+    }
+
+    public CompletableFuture<Delivery> notifyByKey(String key, Fact fact, BooleanSupplier wanted) {
+        return keyed.notify(key, fact, wanted);
     }
 
     /** Lists a fact whose payment id does not parse. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
@@ -38,7 +39,7 @@ final class KeyedRequests {
         this.errands = errands;
     }
 
-    CompletableFuture<Outcome<Recorded>> submit(String text, Order order) {
+    CompletableFuture<Outcome<Recorded>> submit(String text, Order order, BooleanSupplier wanted) {
         KeyHash key = KeyHash.of(sha256, text);
         Digest fingerprint = Digest.of(sha256, ORDERS.encode(order));
         int executor = executor(order);
@@ -46,7 +47,7 @@ final class KeyedRequests {
                 shard -> calls.start(shard,
                         new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null)))
                 .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                        ? execute(key, claim, order)
+                        ? execute(key, claim, order, wanted)
                         : completedFuture(reply))
                 .thenApply(reply -> switch (reply) {
                     case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
@@ -68,12 +69,12 @@ final class KeyedRequests {
                 });
     }
 
-    CompletableFuture<Delivery> notify(String key, Fact fact) {
+    CompletableFuture<Delivery> notify(String key, Fact fact, BooleanSupplier wanted) {
         int slot = KeyHash.of(sha256, key).slot();
         return calls.atOwner(slot, shard -> calls.start(shard, new Command.NotifyKey(key, 0, fact, List.of())))
                 .thenCompose(reply -> reply instanceof Reply.Claimed claim
                         ? errands.run(aids -> calls.write(claim.shard(),
-                                new Command.NotifyKey(key, claim.time(), fact, aids)))
+                                new Command.NotifyKey(key, claim.time(), fact, aids)), wanted)
                         : completedFuture(reply))
                 .thenApply(KeyedRequests::delivery);
     }
@@ -88,10 +89,10 @@ final class KeyedRequests {
         };
     }
 
-    private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order) {
+    private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order, BooleanSupplier wanted) {
         CompletableFuture<Reply> result = errands
                 .run(aids -> calls.write(claim.shard(),
-                        new Command.Execute(key, claim.time(), order, claim.early(), aids)));
+                        new Command.Execute(key, claim.time(), order, claim.early(), aids)), wanted);
         if (!claim.early().isEmpty()) {
             // Only tidying: if this is lost, the janitor delivers the facts again.
             result.thenAccept(reply -> {

@@ -38,17 +38,27 @@ record SpanView(HomeView home, List<Visited> parts) {
         return sums;
     }
 
-    /** All that has ever added to what the account can spend. It only grows. */
-    Exact inflow() {
-        Sums sums = sums();
-        return sums.credits().add(sums.released()).add(home.home().repaid())
+    /**
+     * The most that the account could spend at the instant when this view's home was read. The home and the frozen parts
+     * are known exactly then. Any other part had taken in no more than it shows now, and paid out no less than it did
+     * earlier, whichever shard was the home at that time.
+     *
+     * @param earlier a view that was complete before this one began
+     */
+    Exact spendableAtMost(SpanView earlier) {
+        Exact most = home.sums().balance().subtract(home.sums().held()).subtract(home.home().debt())
                 .add(Exact.valueOf(home.home().creditLimit()));
+        for (Visited part : parts) {
+            Sums before = part.link.frozen() != null ? part.sums : earlier.sumsOn(part.link.shard());
+            most = most.add(part.sums.credits()).add(part.sums.released()).subtract(before.debits())
+                    .subtract(before.reserved());
+        }
+        return most;
     }
 
-    /** All that has ever taken from what the account can spend. It only grows. */
-    Exact outflow() {
-        Sums sums = sums();
-        return sums.debits().add(sums.reserved()).add(home.home().borrowed());
+    private Sums sumsOn(int shard) {
+        if (shard == home.shard()) return home.sums();
+        return parts.stream().filter(part -> part.link.shard() == shard).findAny().map(Visited::sums).orElse(Sums.ZERO);
     }
 
     /** Whether no part may have spent rights that the home gave only after it was read. */

@@ -27,4 +27,8 @@ public sealed interface Aid {
     /** At some instant during this request, the whole account could spend no more than this. */
     @Tag(5)
     record Bound(String account, Exact atMost) implements Aid {}
+
+    /** Two gathers have not funded this request. A forced debit may borrow what it lacks; it proves nothing for any other. */
+    @Tag(6)
+    record Exhausted(String account) implements Aid {}
 }

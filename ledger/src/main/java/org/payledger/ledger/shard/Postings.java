@@ -93,7 +93,7 @@ final class Postings {
                 continue;
             }
             boolean certain = (account.isHome() && account.atHome().activeLinks() == 0)
-                    || provenShort(aids, account.id, debit);
+                    || isShort(aids, account.id, debit, isForced);
             if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id);
             if (certain && account.isHome()) {
                 indebting.add(leg);
@@ -171,7 +171,9 @@ final class Postings {
         return List.of(new Leg(from, currency, -amount), new Leg(to, currency, amount));
     }
 
-    static boolean provenShort(List<Aid> aids, String account, long debit) {
+    /** Whether a debit is to be refused, which needs proof, or if it is forced, to borrow. */
+    static boolean isShort(List<Aid> aids, String account, long debit, boolean forced) {
+        if (forced && aids.contains(new Aid.Exhausted(account))) return true;
         return aids.stream().anyMatch(aid -> aid instanceof Aid.Bound bound && bound.account().equals(account)
                 && bound.atMost().compareTo(Exact.valueOf(debit)) < 0);
     }

@@ -47,7 +47,7 @@ final class Spans {
                 case Aid.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Aid.Unknown _,Aid.Bound _ -> {
+                case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _ -> {
                 }
             }
         }
@@ -89,7 +89,7 @@ final class Spans {
         Exact wanted = need.missing().add(taken).max(Exact.ZERO);
         // Rights already on their way may be a lost grant, which is enough, or meant for a rival debit, which is not.
         Exact least = wanted.subtract(need.counters().dueFrom(link.counters())).max(Exact.ZERO);
-        if (Postings.provenShort(ask.aids(), home.id, need.debit())) {
+        if (Postings.isShort(ask.aids(), home.id, need.debit(), need.forced())) {
             if (!need.forced()) return new Reply.Aided(bound(ask.aids(), home.id));
             postings.borrowUpTo(home, wanted);
         }

@@ -153,6 +153,20 @@ final class RacesTest extends LedgerScript {
         assertThat(world.await(late)).isInstanceOf(Outcome.Applied.class);
     }
 
+    @Test
+    void aRequestWhoseCallerHasGoneStillRecoversALostGrant() {
+        Recorded first = applied(payment(two, shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 100));
+        applied(payment(three, shop, 100, 0));
+        CompletableFuture<Runnable> grant = port.hold(2,
+                message -> message instanceof Command.Execute execute && !execute.aids().isEmpty());
+        slow.submit("lost", new Order.Refund(first.id(), "", 100, Metadata.NONE));
+        world.await(grant);
+
+        assertThat(world.await(gateway.submit("payout", transfer(shop, "funding:USD", 100), () -> false)))
+                .isInstanceOf(Outcome.Applied.class);
+    }
+
     /** Moves the shop's 100 to another customer's shard, without its balance ever falling below that. */
     private Recorded replace(Recorded payment, String customer) {
         Recorded next = applied(payment(customer, shop, 100, 0));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.ledger.gateway.Gateway;
@@ -17,9 +18,45 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
 
-/** A backlog of debits on one empty, split merchant, whose callers keep retrying, must drain. */
+/** A backlog of debits on nearly empty, split accounts, whose callers keep retrying, must drain. */
 final class ContentionTest {
     private static final int PAYMENTS = 1500;
+
+    @ParameterizedTest
+    @CsvSource({"1, 15, 100", "2, 3, 100", "3, 15, 800"})
+    void aStarvedClusterClearsItsBacklogThoughCallersKeepGivingUp(long seed, int gateways, long delayMillis) {
+        World world = new World(seed, LedgerRules.defaults(seed), 8, 0);
+        StarvedCluster cluster = new StarvedCluster(world, gateways, 100, delayMillis * 1000);
+        Bazaar bazaar = new Bazaar(world, cluster);
+        for (int i = 0; i < 1500; i++) {
+            world.scheduler.after(world.random.nextLong(10_000_000), bazaar::story);
+        }
+        world.pass(10_000_000);
+        assertDrains(world, cluster, 90, 30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 15"})
+    void refundsDoNotEachKeepOneOfTheirTwoAccountsFromTheOthers(long seed, int gateways) {
+        World world = new World(seed, LedgerRules.defaults(seed), 8, 0);
+        StarvedCluster cluster = new StarvedCluster(world, gateways, 100, 100_000);
+        new Bazaar(world, cluster).refundRush(world, 2000);
+        assertDrains(world, cluster, 15, 15);
+    }
+
+    @Test
+    void transactionsThatEachDebitThreeContendedAccountsAllFinish() {
+        World world = new World(1, LedgerRules.defaults(1), 8, 0);
+        StarvedCluster cluster = new StarvedCluster(world, 3, 100, 100_000);
+        new Bazaar(world, cluster).legsRush(world, 1000);
+        assertDrains(world, cluster, 90, 100);
+    }
+
+    private static void assertDrains(World world, StarvedCluster cluster, int seconds, int callsPerRequest) {
+        world.scheduler.runUntil(() -> cluster.unanswered == 0, seconds * 1_000_000L);
+        assertThat(cluster.unanswered).as("unanswered after %d s", seconds).isZero();
+        assertThat(cluster.totalCalls()).as("%s", cluster.calls).isLessThan(callsPerRequest * cluster.requests);
+    }
 
     @ParameterizedTest
     @CsvSource({"1", "2"})

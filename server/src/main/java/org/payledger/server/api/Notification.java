@@ -3,6 +3,7 @@ package org.payledger.server.api;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.payledger.ledger.gateway.Delivery;
@@ -35,9 +36,14 @@ public record Notification(String payment, boolean byKey, Fact fact) {
 
     /** Call it on the gateway's thread. */
     public CompletableFuture<Delivery> deliver(Gateway gateway) {
-        if (byKey) return gateway.notifyByKey(payment, fact);
+        return deliver(gateway, () -> true);
+    }
+
+    /** @param wanted whether the sender still waits */
+    CompletableFuture<Delivery> deliver(Gateway gateway, BooleanSupplier wanted) {
+        if (byKey) return gateway.notifyByKey(payment, fact, wanted);
         TransactionId id = gateway.ids().parse(Ids.PAYMENT, payment);
-        return id == null ? gateway.notifyUnknown(payment, fact) : gateway.notify(id, fact);
+        return id == null ? gateway.notifyUnknown(payment, fact) : gateway.notify(id, fact, wanted);
     }
 
     private static Fact fact(Fields body) {

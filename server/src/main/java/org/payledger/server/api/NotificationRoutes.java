@@ -1,11 +1,11 @@
 package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Request;
 import org.payledger.server.http.Routes;
 
 /** Signed facts from the processor, singly and in batches. */
@@ -18,21 +18,22 @@ final class NotificationRoutes {
     static void addTo(Routes routes, WebhookVerifier verifier) {
         routes.post("/v1/notifications", Permission.PUBLIC, request -> {
             verifier.verify(request);
-            return deliver(request.gateway(), Fields.parse(request.body())).thenApply(Answer::response);
+            return deliver(request, Fields.parse(request.body())).thenApply(Answer::response);
         });
         routes.postLarge("/v1/notifications/batch", Permission.PUBLIC, request -> {
             verifier.verify(request);
             return Answer.batch(request.fields("notifications").array("notifications"), "notifications",
-                    item -> deliver(request.gateway(), Fields.item(item, "each of 'notifications'")));
+                    item -> deliver(request, Fields.item(item, "each of 'notifications'")));
         });
     }
 
-    private static CompletableFuture<Answer> deliver(Gateway gateway, Fields body) {
-        return Notification.read(body).deliver(gateway).thenApply(outcome -> switch (outcome) {
-            case APPLIED, CONTRADICTED -> APPLIED;
-            case PARKED -> PARKED;
-            case UNKNOWN_PAYMENT -> Answer.of(Refusals.problem(Refusal.Reason.PAYMENT_NOT_FOUND));
-        });
+    private static CompletableFuture<Answer> deliver(Request request, Fields body) {
+        return Notification.read(body).deliver(request.gateway(), request::wanted)
+                .thenApply(outcome -> switch (outcome) {
+                    case APPLIED, CONTRADICTED -> APPLIED;
+                    case PARKED -> PARKED;
+                    case UNKNOWN_PAYMENT -> Answer.of(Refusals.problem(Refusal.Reason.PAYMENT_NOT_FOUND));
+                });
     }
 
     private static Answer receipt(int status, String word) {

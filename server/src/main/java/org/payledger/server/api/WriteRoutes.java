@@ -81,7 +81,7 @@ final class WriteRoutes {
     private CompletableFuture<Answer> submit(Request request, Orders kind, String id, String key, Fields body) {
         Ids ids = request.gateway().ids();
         Order order = kind.read(body, id, ids);
-        return request.gateway().submit(key, order).handle((outcome, failure) -> {
+        return request.gateway().submit(key, order, request::wanted).handle((outcome, failure) -> {
             Answer answer = failure != null
                     ? Answer.of(failure)
                     : Answer.of(outcome, recorded -> json -> Documents.created(json, ids, recorded));

@@ -1,0 +1,135 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Need;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * Collects rights from an account's span for its home, and bounds what the account has if they fall short. An account
+ * has one gather at a time here, and all the debits that came before it began share it. So a backlog of debits visits
+ * the span no more often than one debit does.
+ */
+final class Gathers {
+    private static final int LONGEST_REST_LOG2 = 11;
+
+    /** One gather, and what its debits need together. */
+    private static final class Round {
+        final CompletableFuture<List<Aid>> aids = new CompletableFuture<>();
+        HomeView home;
+        /** The links as they were a gather ago. A grant in them that is still on its way counts as lost. */
+        List<Link> overdue = List.of();
+        Exact missing = Exact.ZERO;
+        boolean forDebit;
+        boolean repeated;
+
+        Round(HomeView home) {
+            this.home = home;
+        }
+
+        /** A part takes in these counters before it gives, so newer ones would take a rival's grant from under it. */
+        Counters countersFor(int shard) {
+            return overdue.stream().filter(link -> link.shard() == shard).findAny().map(Link::counters)
+                    .orElse(Counters.ZERO);
+        }
+    }
+
+    /** The gathers for one account, for as long as they follow one another. */
+    private static final class Series {
+        private Exact spent = Exact.ZERO;
+        /** Gathers repeated since anything was last spent from the account. */
+        private int futile;
+
+        void saw(SpanView span, boolean repeated) {
+            Exact now = span.sums().debits().add(span.sums().reserved()).subtract(span.home().home().repaid());
+            if (!now.equals(spent)) futile = 0;
+            else if (repeated) futile++;
+            spent = now;
+        }
+
+        /** Rivals on other gateways may be taking the same rights back and forth, so each rests for a random time. */
+        long restMillis(long clock) {
+            return futile < 2 ? 0 : Math.floorMod(Hashes.mix(clock), 1L << Math.min(futile, LONGEST_REST_LOG2));
+        }
+    }
+
+    private final Calls calls;
+    private final SpanReads spans;
+    private final Map<String, Round> waiting = new HashMap<>();
+    private final Map<String, Series> busy = new HashMap<>();
+
+    Gathers(Calls calls, SpanReads spans) {
+        this.calls = calls;
+        this.spans = spans;
+    }
+
+    /** @param before the home as this request saw it at its last gather, if it has had one */
+    CompletableFuture<List<Aid>> gather(Need need, HomeView home, @Nullable HomeView before) {
+        Round round = waiting.computeIfAbsent(home.id(), _ -> new Round(home));
+        round.home = home;
+        round.missing = round.missing.add(need.missing());
+        round.forDebit |= need.debit() > 0;
+        round.repeated |= before != null;
+        // A repayment gathers only once, so it cannot wait to see whether a grant arrives.
+        if (need.debit() == 0) round.overdue = home.links();
+        else if (before != null) round.overdue = before.links();
+        if (busy.putIfAbsent(home.id(), new Series()) == null) calls.soon(() -> startNext(home.id()));
+        return round.aids;
+    }
+
+    private void startNext(String id) {
+        Round round = waiting.remove(id);
+        if (round == null) {
+            busy.remove(id);
+            return;
+        }
+        Series series = Objects.requireNonNull(busy.get(id));
+        Futures.attempt(() -> collect(round, series)).whenComplete((aids, failure) -> {
+            if (failure == null) round.aids.complete(aids);
+            else
+                round.aids.completeExceptionally(failure);
+            long rest = series.restMillis(calls.clock());
+            if (rest == 0) startNext(id);
+            else
+                calls.after(rest, () -> startNext(id));
+        });
+    }
+
+    private CompletableFuture<List<Aid>> collect(Round round, Series series) {
+        String id = round.home.id();
+        return Futures.all(round.home.activeLinks(), link -> calls
+                .write(link.shard(), new Command.Gather(id, round.countersFor(link.shard()), round.missing))
+                .thenApply(Reply.Part.class::cast))
+                .thenApply(parts -> SpanView.of(round.home, parts))
+                .thenCompose(first -> {
+                    series.saw(first, round.repeated);
+                    List<Aid> aids = new ArrayList<>();
+                    Exact collected = Exact.ZERO;
+                    for (SpanView.Visited visited : first.parts()) {
+                        aids.add(new Aid.Yield(id, visited.link().shard(), visited.counters()));
+                        collected = collected.add(visited.link().counters().dueFrom(visited.counters()));
+                    }
+                    // What seemed enough before may have come from the very part that is asking.
+                    boolean enough = !round.repeated && collected.compareTo(round.missing) >= 0;
+                    if (enough || !round.forDebit) return completedFuture(aids);
+                    return spans.read(id).thenApply(second -> {
+                        aids.add(new Aid.Bound(id, second.orElseThrow().spendableAtMost(first)));
+                        return aids;
+                    });
+                });
+    }
+}

@@ -1,0 +1,118 @@
+package org.payledger.ledger.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+
+/** Payments, refunds, notices and payouts that race on a few split merchants and a fee account, all nearly empty. */
+final class Bazaar {
+    private static final String USD = "USD";
+    private static final int SHOPPERS = 64;
+    private static final int MERCHANTS = 6;
+
+    private final StarvedCluster cluster;
+    private final SplittableRandom random;
+    private int keys;
+
+    Bazaar(World world, StarvedCluster cluster) {
+        this.cluster = cluster;
+        random = world.random;
+        Gateway gateway = world.newGateway();
+        for (int i = 0; i < SHOPPERS; i++) {
+            world.await(gateway.createAccount(new AccountDefinition("c" + i, AccountKind.CUSTOMER, USD, 1L << 40, 0)));
+        }
+        for (int i = 0; i < MERCHANTS; i++) {
+            world.await(gateway.createAccount(new AccountDefinition("m" + i, AccountKind.MERCHANT, USD, 0, 0)));
+        }
+    }
+
+    void story() {
+        long amount = random.nextLong(1, 1000);
+        switch (random.nextInt(6)) {
+            case 0, 1 -> pay(amount, payment -> {
+                for (int i = random.nextInt(1, 4); i > 0; i--) {
+                    Fact fact = new Fact(List.of(Fact.Type.REFUND_SUCCEEDED, Fact.Type.DISPUTE_OPENED).get(i % 2),
+                            "f" + i, 1 + amount / (1 + i));
+                    cluster.call((gateway, wanted) -> gateway.notify(payment.id(), fact, wanted), _ -> {});
+                }
+            });
+            case 2 -> pay(amount, payment -> {
+                for (int i = 0; i < 3; i++) {
+                    submit(new Order.Refund(payment.id(), "", 1 + random.nextLong(amount), Metadata.NONE), _ -> {});
+                }
+            });
+            case 3 -> payOut(random.nextInt(8) == 0 ? "fees:" + USD : merchant());
+            case 4 -> submit(new Order.Transfer(merchant(), shopper(), amount, USD, Metadata.NONE), _ -> {});
+            default -> pay(amount, _ -> {});
+        }
+    }
+
+    /** Many payments to one merchant, which is paid out by half; then all of them are refunded at once. */
+    void refundRush(World world, int count) {
+        List<Recorded> payments = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            submit(new Order.Payment(shopper(), "m0", 100, 10, USD, Metadata.NONE), payments::add);
+        }
+        world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
+        submit(new Order.Transfer("m0", "funding:" + USD, 45L * count, USD, Metadata.NONE), _ -> {});
+        submit(new Order.Transfer("fees:" + USD, "funding:" + USD, 5L * count, USD, Metadata.NONE), _ -> {});
+        world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
+        payments.forEach(payment -> submit(new Order.Refund(payment.id(), "", 100, Metadata.NONE), _ -> {}));
+    }
+
+    /** Many transactions that each debit three merchants, whose funds are enough for half of them. */
+    void legsRush(World world, int count) {
+        for (int i = 0; i < 300; i++) {
+            submit(new Order.Payment(shopper(), "m" + i % MERCHANTS, count / 2, 0, USD, Metadata.NONE), _ -> {});
+        }
+        world.scheduler.runUntil(() -> cluster.unanswered == 0, 60_000_000);
+        for (int i = 0; i < count; i++) {
+            int first = random.nextInt(MERCHANTS);
+            List<Leg> legs = new ArrayList<>(List.of(new Leg("funding:" + USD, USD, 300)));
+            for (int leg = 0; leg < 3; leg++) {
+                legs.add(new Leg("m" + (first + leg) % MERCHANTS, USD, -100));
+            }
+            submit(new Order.Legs(legs, Metadata.NONE), _ -> {});
+        }
+    }
+
+    private void payOut(String account) {
+        cluster.call((gateway, _) -> gateway.account(account), view -> {
+            long available = view.orElseThrow().available().longValueExact();
+            for (int i = 1; i <= 2; i++) {
+                submit(new Order.Transfer(account, "funding:" + USD, Math.max(1, available / i), USD, Metadata.NONE),
+                        _ -> {});
+            }
+        });
+    }
+
+    private void pay(long amount, Consumer<Recorded> then) {
+        submit(new Order.Payment(shopper(), merchant(), amount, random.nextLong(amount / 4 + 1), USD, Metadata.NONE),
+                then);
+    }
+
+    private void submit(Order order, Consumer<Recorded> whenApplied) {
+        String key = "k" + keys++;
+        cluster.call((gateway, wanted) -> gateway.submit(key, order, wanted), outcome -> {
+            if (outcome instanceof Outcome.Applied<Recorded> applied) whenApplied.accept(applied.value());
+        });
+    }
+
+    private String shopper() {
+        return "c" + random.nextInt(SHOPPERS);
+    }
+
+    private String merchant() {
+        return "m" + random.nextInt(MERCHANTS);
+    }
+}
