@@ -17,9 +17,9 @@ changed. A shard keeps at most 32 gaps; less than 1/1024 of the window (84 s) wa
 
 - A second payment needs the *claim* to be forgotten. A result's shard that forgets first answers 503, so the two need not
   agree on ages.
-- The window for a first execution must not be stretched by downtime, or a payment could be made just before its claim,
-  which aged elsewhere, is forgotten. It skips only gaps that one leader saw from both sides. A request that is in flight
-  across both a restart and a jump of over a day is therefore refused as expired, as it would be after a day's outage.
+- The window for a first execution stays in ledger time, so a payment is always made a whole retention before its claim can
+  be forgotten. A claim whose window has passed with no result can never get one, so the key's shard may safely replace it:
+  with a fresh one if by its own count less than the window has passed, and otherwise with one that holds the refusal.
 - Holds keep their stated expiry time. Stretching it would let one be captured after the time that its caller was given.
 
 **Wrong guesses.**
@@ -31,5 +31,8 @@ changed. A shard keeps at most 32 gaps; less than 1/1024 of the window (84 s) wa
   of the shard's, and a fact was dropped as unmatched.
 - That the two oldest gaps could be joined when there are too many. With frequent gaps the joined one kept moving ahead of
   the horizon, and no key ever expired (seed 19420). The closest two are joined, and never the oldest.
+- That the executing shard could stretch the window by the jumps that it saw. A shard that merely catches up with another's
+  clock sees a jump too, while the claim really ages. Seed 25287 then paid a key twice within its retention. Renewing the
+  claim replaced that.
 - The store took its bucket width from the distance to the horizon, which now changes with every gap. It is given the
   key's life instead.

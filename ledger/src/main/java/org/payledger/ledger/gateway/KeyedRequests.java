@@ -47,11 +47,12 @@ final class KeyedRequests {
                 shard -> calls.start(shard,
                         new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null)))
                 .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                        ? execute(key, claim, order, wanted)
+                        ? executeOrRenew(key, fingerprint, claim, order, wanted)
                         : completedFuture(reply))
                 .thenApply(reply -> switch (reply) {
                     case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
                     case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
+                    case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
                     default -> throw expiring();
                 });
     }
@@ -89,7 +90,21 @@ final class KeyedRequests {
         };
     }
 
-    private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order, BooleanSupplier wanted) {
+    private CompletableFuture<Reply> executeOrRenew(KeyHash key, Digest fingerprint, Reply.Claimed claim, Order order,
+            BooleanSupplier wanted) {
+        return execute(key, claim, order, wanted).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Lapsed)) return completedFuture(reply);
+            Command renew = new Command.Renew(new Command.ClaimKey(key, fingerprint, claim.shard(), null),
+                    claim.time());
+            return calls.atOwner(key.slot(), shard -> calls.write(shard, renew)).thenCompose(
+                    next -> next instanceof Reply.Claimed renewed
+                            ? execute(key, renewed, order, wanted)
+                            : completedFuture(next));
+        });
+    }
+
+    private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order,
+            BooleanSupplier wanted) {
         CompletableFuture<Reply> result = errands
                 .run(aids -> calls.write(claim.shard(),
                         new Command.Execute(key, claim.time(), order, claim.early(), aids)), wanted);

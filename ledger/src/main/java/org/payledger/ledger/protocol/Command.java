@@ -115,4 +115,8 @@ public sealed interface Command {
     /** To a home, after a forced quorum: takes in whatever a part remembers and it does not. */
     @Tag(51)
     record Rejoin(String account, Reply.Standing part) implements Command {}
+
+    /** Step 1 again, after the claim of this time has {@linkplain Reply.Lapsed lapsed}. It is renewed or refused. */
+    @Tag(52)
+    record Renew(ClaimKey claim, long lapsedTime) implements Command {}
 }

@@ -1,12 +1,7 @@
 package org.payledger.ledger.protocol;
 
-/**
- * A stretch of ledger time that a shard did not see pass, and so does not count towards any key's retention.
- *
- * @param jump whether it is known not to have passed, since the same leader ran throughout; otherwise the shard may
- *        have been down
- */
-public record Gap(long from, long to, boolean jump) {
+/** A stretch of ledger time that a shard did not see pass, since it was down or the clocks jumped. It ages no key. */
+public record Gap(long from, long to) {
     public long length() {
         return to - from;
     }

@@ -141,4 +141,8 @@ public sealed interface Reply {
         /** An account's part on a shard that is not its home. */
         public record Tie(String account, int shard) {}
     }
+
+    /** The claim's window has passed with no result, so it will never have one. */
+    @Tag(54)
+    record Lapsed() implements Reply {}
 }

@@ -60,14 +60,14 @@ public final class Ageing {
 
     /** Notes that ledger time has advanced, at the start of a log entry. Without a reading, all of it counts. */
     void enter(@Nullable Stopwatch next, long from, long to) {
-        if (next != null) skip(to - from - seenUntil(next), to, continues(next));
+        if (next != null) skip(to - from - seenUntil(next), to);
         last = next;
         dropPassedGaps(to);
     }
 
     /** Notes that ledger time has been carried forward by another shard's, within a log entry. */
     void follow(long from, long to) {
-        if (timed()) skip(to - from, to, true);
+        if (timed()) skip(to - from, to);
         dropPassedGaps(to);
     }
 
@@ -78,18 +78,17 @@ public final class Ageing {
 
     /** No more than the time that has passed since another. */
     long leastSince(long time, long now) {
-        return now - time - loose - skippedSince(time, false);
-    }
-
-    /** No less than the time that has passed since this shard's clock showed another. */
-    long mostSince(long time, long now) {
-        return now - time - skippedSince(time, true);
+        long skipped = loose;
+        for (Gap gap : gaps) {
+            skipped += Math.max(0, gap.to() - Math.max(gap.from(), time));
+        }
+        return now - time - skipped;
     }
 
     /** What {@link #inherit} takes. It ends with the future, which this shard has not seen either. */
     List<Gap> bequest(long now) {
         List<Gap> all = new ArrayList<>(gaps);
-        all.add(new Gap(now - loose, Long.MAX_VALUE, false));
+        all.add(new Gap(now - loose, Long.MAX_VALUE));
         return all;
     }
 
@@ -101,24 +100,22 @@ public final class Ageing {
         if (gaps.isEmpty() || gaps.getFirst().from() > 0) return;
         long born = gaps.removeFirst().to();
         gaps.addAll(0, older.stream().filter(gap -> gap.from() < born)
-                .map(gap -> new Gap(gap.from(), Math.min(gap.to(), born), gap.jump())).toList());
+                .map(gap -> new Gap(gap.from(), Math.min(gap.to(), born))).toList());
         recount();
         dropPassedGaps(now);
     }
 
-    private boolean continues(Stopwatch next) {
-        return last != null && last.run() == next.run();
-    }
-
     private long seenUntil(@Nullable Stopwatch next) {
-        return last != null && next != null && continues(next) ? Math.max(0, next.micros() - last.micros()) : 0;
+        return last != null && next != null && last.run() == next.run()
+                ? Math.max(0, next.micros() - last.micros())
+                : 0;
     }
 
     /** {@code unseen} may be negative, so that jitter between the two clocks cancels out. */
-    private void skip(long unseen, long now, boolean watched) {
+    private void skip(long unseen, long now) {
         loose = Math.max(0, loose + unseen);
         if (loose <= toleranceMicros) return;
-        gaps.add(new Gap(now - loose, now, watched && unseen > toleranceMicros));
+        gaps.add(new Gap(now - loose, now));
         loose = 0;
         recount();
     }
@@ -133,7 +130,7 @@ public final class Ageing {
                     .min(Comparator.comparingLong(i -> gaps.get(i + 1).from() - gaps.get(i).to())).orElseThrow();
             Gap moved = gaps.remove(closest);
             Gap next = gaps.get(closest);
-            gaps.set(closest, new Gap(next.from() - moved.length(), next.to(), moved.jump() && next.jump()));
+            gaps.set(closest, new Gap(next.from() - moved.length(), next.to()));
         }
         gapMicros = gaps.stream().mapToLong(Gap::length).sum();
     }
@@ -142,13 +139,5 @@ public final class Ageing {
         while (!gaps.isEmpty() && horizon(now) > gaps.getFirst().from()) {
             gapMicros -= gaps.removeFirst().length();
         }
-    }
-
-    private long skippedSince(long time, boolean jumpsOnly) {
-        long skipped = 0;
-        for (Gap gap : gaps) {
-            if (gap.jump() || !jumpsOnly) skipped += Math.max(0, gap.to() - Math.max(gap.from(), time));
-        }
-        return skipped;
     }
 }

@@ -40,8 +40,7 @@ final class KeyedOrders {
         Claim claim = keys.claim(row);
         if (claim == null) {
             claim = new Claim(command.fingerprint(), command.shard(), header.clock);
-            keys.claims.put(row, claim);
-            moves.claimed(key, claim);
+            put(key, row, claim);
         } else if (!claim.fingerprint().equals(command.fingerprint())) {
             return Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
         }
@@ -51,6 +50,24 @@ final class KeyedOrders {
             if (reply instanceof Reply.Posted || reply instanceof Reply.Refused) return reply;
         }
         return new Reply.Claimed(claim.shard(), claim.time(), early.parked(row));
+    }
+
+    /** Only the key's shard knows how long it will keep the key, and so whether a late execution is safe. */
+    Reply renew(Command.Renew command) {
+        KeyHash key = command.claim().key();
+        byte[] row = RowKeys.key(key);
+        Claim lapsed = territory.owns(key.slot()) ? keys.claim(row) : null;
+        if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(command.claim());
+        if (!keys.reallyPastWindow(lapsed.time())) {
+            put(key, row, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
+            return claim(command.claim());
+        }
+        // Later than the lapsed claim, so that it wins if both are copied in a move.
+        Claim refused = new Claim(lapsed.fingerprint(), territory.shard, lapsed.time() + 1);
+        Reply.Refused expired = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        put(key, row, refused);
+        keys.record(key, refused.time(), new KeyResult.Refused(expired.refusal()));
+        return expired;
     }
 
     Reply execute(Command.Execute command) {
@@ -66,6 +83,7 @@ final class KeyedOrders {
             case null -> {
             }
         }
+        if (keys.pastWindow(command.claimTime()) && header.ageing.timed()) return new Reply.Lapsed();
         List<Fact> facts = EarlyFacts.union(command.early(), early.parked(row));
         Reply reply = keys.pastWindow(command.claimTime())
                 ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
@@ -102,5 +120,10 @@ final class KeyedOrders {
             case KeyResult.Refused refused -> new Reply.Refused(refused.refusal(), true);
             case null -> Reply.ABSENT;
         };
+    }
+
+    private void put(KeyHash key, byte[] row, Claim claim) {
+        keys.claims.put(row, claim);
+        moves.claimed(key, claim);
     }
 }

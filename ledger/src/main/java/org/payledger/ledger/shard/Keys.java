@@ -31,10 +31,13 @@ final class Keys {
         return header.ageing.horizon(header.clock);
     }
 
-    /** Downtime counts here, since the shard that has the claim may have been ageing it meanwhile. */
     boolean pastWindow(long claimTime) {
-        return header.clock - claimTime > rules.windowMicros()
-                && header.ageing.mostSince(claimTime, header.clock) > rules.windowMicros();
+        return header.clock - claimTime > rules.windowMicros();
+    }
+
+    /** Whether the window has passed even without downtime and jumps of the clock. */
+    boolean reallyPastWindow(long claimTime) {
+        return header.ageing.leastSince(claimTime, header.clock) > rules.windowMicros();
     }
 
     @Nullable

@@ -186,6 +186,7 @@ public final class Shard {
     private Reply apply(Command command) {
         return switch (command) {
             case Command.ClaimKey claim -> keyed.claim(claim);
+            case Command.Renew renew -> keyed.renew(renew);
             case Command.Execute execute -> {
                 spans.admit(execute.aids());
                 yield keyed.execute(execute);

@@ -63,13 +63,15 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(submit(key, order).replayed()).isFalse();
     }
 
-    @Test
-    void aRequestThatIsUnderWayIsFinishedWithItsEarlyFacts() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestThatIsUnderWayIsFinishedWithItsEarlyFacts(boolean restart) {
         world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40)));
         claimOnly();
         setDates(YEAR);
+        if (restart) IntStream.range(0, 4).forEach(world::restart);
         sweepAfter(0);
-        value(submit(key, order));
+        assertThat(value(submit(key, order))).isEqualTo(value(submit(key, order)));
         assertThat(balance(ann)).isEqualTo(940);
         assertThat(openAnomalies()).isEmpty();
     }
@@ -80,6 +82,8 @@ final class ClockJumpsTest extends LedgerScript {
         claimOnly();
         world.pass(31 * DAY);
         world.restart(0);
+        assertThat(reason(submit(key, order))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        world.await(gateway.moveSlots(0, SlotMap.SLOTS, 0));
         assertThat(reason(submit(key, order))).isEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
     }
 

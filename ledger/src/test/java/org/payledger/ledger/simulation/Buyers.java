@@ -121,6 +121,7 @@ final class Buyers {
     private void checkTrue(Sent body, Refusal refusal) {
         String account = refusal.subject();
         if (refusal.reason() == Refusal.Reason.ACCOUNT_NOT_FOUND) assertThat(account).isEqualTo("nobody");
+        if (!keysExpire) assertThat(refusal.reason()).isNotEqualTo(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
         if (refusal.reason() != Refusal.Reason.INSUFFICIENT_FUNDS) return;
         long mostNeeded = switch (body.order) {
             case Order.Payment order -> order.amount();
