@@ -78,7 +78,7 @@ record Answer(int status, boolean replayed, boolean resent, int digest, Body bod
         Body body = new Body();
         body.detail = response.status() + " "
                 + new String(response.body(), 0, Math.min(QUOTED_BYTES, response.body().length), UTF_8);
-        return new Answer(UNREADABLE, false, false, 0, body);
+        return new Answer(response.retryable() ? response.status() : UNREADABLE, false, false, 0, body);
     }
 
     Answer asResent() {

@@ -117,7 +117,7 @@ final class Bench implements AutoCloseable {
         progress.printf(Locale.ROOT, "%-8s %,9d payments/s   p50 %7.1f   p99 %7.1f   max %7.1f ms   %d mismatches%n",
                 seconds <= 0 ? "warm-up" : seconds + " s", second.getTotalCount(),
                 second.getValueAtPercentile(50) / 1e3,
-                second.getValueAtPercentile(99) / 1e3, second.getMaxValue() / 1e3, mismatches.count());
+                second.getValueAtPercentile(99) / 1e3, second.getMaxValue() / 1e3, mismatches.wrong());
         progress.flush();
     }
 

@@ -17,15 +17,17 @@ import picocli.CommandLine.Option;
 /** {@code payledger bench}. */
 @Command(name = "bench", sortOptions = false, description = {
         "Offer load on a fixed schedule, check every answer, and report latency.",
-        "Starts a temporary cluster unless one is named. What it writes to a named cluster stays there for ever. Exits 1 on any mismatch."})
+        "Starts a temporary cluster unless one is named. What it writes to a named cluster stays there for ever. Exits 1 on a wrong answer, or on none in a minute."})
 public final class BenchCommand implements Callable<Integer> {
     private static final Duration TRIAL = Duration.ofSeconds(10);
     private static final Duration TRIAL_WARM_UP = Duration.ofSeconds(3);
 
-    /** @param highestRate what a search found; 0 if no rate held */
+    /**
+     * @param highestRate what a search found; 0 if no rate held
+     * @param givenUp requests that had no final answer after a minute of retries
+     */
     record Result(List<StepReport> steps, @Nullable Integer highestRate, List<StepReport.Latency> otherCalls,
-            long balancesChecked, long mismatches,
-            List<String> firstMismatches) {}
+            long balancesChecked, long mismatches, List<String> firstMismatches, long givenUp) {}
 
     @Mixin
     private LoadOptions load;
@@ -66,10 +68,9 @@ public final class BenchCommand implements Callable<Integer> {
                 load.steps().forEach(step -> offer(bench, step, target.midway()));
             long checked = bench.checkBalances();
             Result result = new Result(reports, highest, otherCalls ? bench.timeOtherCalls() : List.of(), checked,
-                    bench.mismatches().count(),
-                    bench.mismatches().first());
+                    bench.mismatches().wrong(), bench.mismatches().first(), bench.mismatches().givenUp());
             output.print(result, () -> print(result));
-            return result.mismatches() == 0 ? 0 : 1;
+            return bench.mismatches().count() == 0 ? 0 : 1;
         }
     }
 
@@ -106,6 +107,10 @@ public final class BenchCommand implements Callable<Integer> {
                     result.highestRate());
         }
         result.firstMismatches().forEach(mismatch -> output.out().println("MISMATCH: " + mismatch));
+        if (result.givenUp() > 0) {
+            output.out().printf(Locale.ROOT, "GAVE UP on %,d requests that had no final answer after %d s%n",
+                    result.givenUp(), Sender.PATIENCE.toSeconds());
+        }
         output.out().printf(Locale.ROOT, "checked every answer and %,d final balances: %,d mismatches%n",
                 result.balancesChecked(), result.mismatches());
     }

@@ -95,7 +95,7 @@ final class Driver implements Traffic.Meter {
                 long nowNanos = System.nanoTime();
                 boolean arriving = nowNanos - endNanos < GRACE_NANOS && arrive(nowNanos);
                 if (!traffic.announceDue(nowNanos) && !arriving && outstanding == 0) {
-                    tally.unsent = Math.max(0, endNanos - dueNanos) * step.rate() / loops / 1_000_000_000;
+                    tally.unsent = unsent(dueNanos, step.rate()) + unsent(flashDueNanos, step.flashRate());
                     tally.resends += sender.resends();
                     done.complete(tally);
                 }
@@ -118,7 +118,11 @@ final class Driver implements Traffic.Meter {
                     break;
                 }
             }
-            return dueNanos - endNanos < 0;
+            return dueNanos - endNanos < 0 || flashDueNanos - endNanos < 0;
+        }
+
+        private long unsent(long nextDueNanos, int rate) {
+            return Math.max(0, endNanos - nextDueNanos) * rate / loops / 1_000_000_000;
         }
 
         private boolean isDue(long nanos, long nowNanos) {

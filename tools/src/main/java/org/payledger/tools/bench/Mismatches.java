@@ -2,22 +2,36 @@ package org.payledger.tools.bench;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.payledger.tools.load.Response;
 
-/** The wrong or missing answers of a run: all are counted, and the first few are kept. Thread-safe. */
+/**
+ * What fails a run: wrong answers, and requests that were given up with their outcome still unknown. All are counted,
+ * and the first few wrong answers are kept. Thread-safe.
+ */
 final class Mismatches {
     /** More would say nothing new. */
     static final int ENOUGH = 10;
 
     private final List<String> first = new ArrayList<>();
-    private volatile long count;
+    private long wrong;
+    private long givenUp;
 
     synchronized void add(String what, Object answer) {
-        if (count < ENOUGH) first.add(what + ", but got " + answer);
-        count = count + 1;
+        if (answer instanceof Answer last && Response.retryable(last.status())) givenUp++;
+        else if (wrong++ < ENOUGH) first.add(what + ", but got " + answer);
     }
 
-    long count() {
-        return count;
+    synchronized long wrong() {
+        return wrong;
+    }
+
+    synchronized long givenUp() {
+        return givenUp;
+    }
+
+    /** Of both kinds. */
+    synchronized long count() {
+        return wrong + givenUp;
     }
 
     synchronized List<String> first() {

@@ -63,7 +63,12 @@ final class TargetOptions {
                 .resolve(".payledger-bench-" + ProcessHandle.current().pid() + "-" + System.currentTimeMillis());
         LocalCluster cluster = LocalCluster.create(dir.toAbsolutePath(), count, shards,
                 Objects.requireNonNullElse(port, 0));
-        cluster.startAll();
+        try {
+            cluster.startAll();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            cluster.destroy();
+            throw e;
+        }
         return new Target(LoadSettings.of(cluster.urls(), cluster.apiKey()), cluster.webhookSecret(),
                 cluster.started().stream().map(node -> cluster.process(node).toHandle()).toList(), () -> {
                     if (victim != null) cluster.kill(victim);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.payledger.tools.processor.model.Charge;
 import org.payledger.tools.processor.model.Event;
 import org.payledger.tools.processor.model.Fates;
@@ -50,6 +51,8 @@ final class Traffic {
     private final ArrayDeque<Payment> unannounced = new ArrayDeque<>();
     /** The payments that retries and look-ups pick from. A new one takes a random place, so their ages vary. */
     private final List<Payment> remembered = new ArrayList<>();
+    /** Retries and look-ups that fell due before any payment was acknowledged. */
+    private final ArrayDeque<Consumer<Payment>> awaitingFirst = new ArrayDeque<>();
     /** Each merchant's takings that no fact can still take back, so that paying them out must succeed. */
     private final long[] payable;
 
@@ -77,8 +80,8 @@ final class Traffic {
                     kind == Kind.FLASH_PAYMENT ? population.flashMerchant() : population.drawMerchant(random),
                     dueNanos);
         }
-        if (chance(LOOK_UPS) && !remembered.isEmpty()) lookUp(drawRemembered(), dueNanos);
-        if (chance(RETRIES) && !remembered.isEmpty()) retry(drawRemembered(), dueNanos);
+        if (chance(LOOK_UPS)) withRemembered(payment -> lookUp(payment, dueNanos));
+        if (chance(RETRIES)) withRemembered(payment -> retry(payment, dueNanos));
         if (chance(TRICKLE)) read(Kind.FEE_READ, population.fees(), dueNanos);
         if (chance(TRICKLE)) transfer(Kind.TOP_UP, drawCustomer(), 10 * drawAmount(), dueNanos);
         if (chance(TRICKLE)) payOut(population.drawMerchant(random), dueNanos);
@@ -133,6 +136,8 @@ final class Traffic {
             remembered.set(random.nextInt(REMEMBERED), payment);
         payment.fate = fates.of(charge(payment));
         awaitNextFact(payment);
+        while (!awaitingFirst.isEmpty())
+            awaitingFirst.remove().accept(payment);
     }
 
     private Charge charge(Payment payment) {
@@ -263,8 +268,10 @@ final class Traffic {
         return random.nextBoolean() && !unannounced.isEmpty() ? unannounced.getLast().customer : drawCustomer();
     }
 
-    private Payment drawRemembered() {
-        return remembered.get(random.nextInt(remembered.size()));
+    private void withRemembered(Consumer<Payment> request) {
+        if (remembered.isEmpty()) awaitingFirst.add(request);
+        else
+            request.accept(remembered.get(random.nextInt(remembered.size())));
     }
 
     private long drawAmount() {

@@ -44,7 +44,7 @@ class BenchCommandTest {
         Run run = bench(new StringWriter(), SMALL + " --kill-node 0 --shards 3 --scratch", dir.toString());
         assertThat(run.exit()).as(run.out()).isZero();
         assertThat(run.json().at("/steps/0/latencies").findValuesAsString("request"))
-                .contains("payment", "customer_read", "merchant_read");
+                .contains("payment", "customer_read", "merchant_read", "look_up");
         assertThat(run.json().path("balances_checked").longValue()).isGreaterThan(100);
         assertThat(dir).isEmptyDirectory();
     }
