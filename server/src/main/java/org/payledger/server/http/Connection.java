@@ -39,6 +39,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean lastRequestSeen;
     private boolean closing;
     private boolean sendScheduled;
+    private boolean reading = true;
     private long unreadBytes;
     private long activeNanos = System.nanoTime();
 
@@ -265,7 +266,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (receiving == null) {
             written.addListener(ChannelFutureListener.CLOSE);
         } else {
-            channel.config().setAutoRead(true);
+            read(true);
             written.addListener(_ -> channel.shutdownOutput());
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
         }
@@ -273,7 +274,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void throttle() {
         boolean bodyIsDue = receiving != null && receiving.response == null && unanswered.size() == 1;
-        channel.config().setAutoRead(bodyIsDue || unanswered.size() < limits.pipelineDepth());
+        read(bodyIsDue || unanswered.size() < limits.pipelineDepth());
+    }
+
+    private void read(boolean wanted) {
+        if (wanted == reading) return;
+        reading = wanted;
+        channel.config().setAutoRead(wanted);
     }
 
     @Override
