@@ -32,7 +32,7 @@ public final class Gathering implements SelectStrategy {
 
     /** For event loops that wait at most this long between polls. */
     public static IoHandlerFactory loops(Duration longest) {
-        return Transport.CHOSEN.loops(() -> new Gathering(longest));
+        return NioIoHandler.newFactory(SelectorProvider.provider(), () -> new Gathering(longest));
     }
 
     /** The interval for the next window, given this one's and its events. */

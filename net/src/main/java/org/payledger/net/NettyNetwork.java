@@ -63,7 +63,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     /** Accepts peers on an address, and returns the port, which is of interest if the address gave 0. */
     public int listen(InetSocketAddress address) throws IOException {
-        var bound = new ServerBootstrap().group(loops).channel(Transport.CHOSEN.listening())
+        var bound = new ServerBootstrap().group(loops).channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(2 << 20, 8 << 20))
                 .childHandler(new ChannelInitializer<>() {
@@ -150,7 +150,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     private void connect(Outbound link, Address address, InetSocketAddress resolved) {
-        new Bootstrap().group(link.loop).channel(Transport.CHOSEN.connecting())
+        new Bootstrap().group(link.loop).channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS).handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

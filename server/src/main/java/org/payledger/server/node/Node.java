@@ -36,7 +36,6 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.net.Address;
 import org.payledger.net.Gathering;
 import org.payledger.net.NettyNetwork;
-import org.payledger.net.Transport;
 import org.payledger.server.api.ApiServer;
 import org.payledger.server.api.Traffic;
 import org.payledger.server.audit.Auditor;
@@ -151,7 +150,7 @@ public final class Node implements AutoCloseable {
         keep(new ExceptionCounts(hosts, background, registry));
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, Duration.ZERO),
                 loops("http", tuning.httpLoops(), tuning.gather()),
-                Transport.CHOSEN.listening(), certificates.clients(), Limits.DEFAULT);
+                NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         gossip.start(thread, this::fitToLead, census);
         awaitCatchingUp();

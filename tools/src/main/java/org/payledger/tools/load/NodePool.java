@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLException;
-import org.payledger.net.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** The connections from one event loop to one node, and the requests that wait for them. */
@@ -55,7 +54,7 @@ final class NodePool {
         int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
         HttpDecoderConfig decoding = new HttpDecoderConfig().setMaxChunkSize(1 << 20)
                 .setHeadersFactory(DefaultHttpHeadersFactory.headersFactory().withValidation(false));
-        bootstrap = new Bootstrap().group(loop).channel(Transport.CHOSEN.connecting()).remoteAddress(url.getHost(), port)
+        bootstrap = new Bootstrap().group(loop).channel(NioSocketChannel.class).remoteAddress(url.getHost(), port)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) settings.timeout().toMillis())
                 .handler(new ChannelInitializer<>() {
                     @Override
