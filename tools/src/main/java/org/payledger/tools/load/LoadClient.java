@@ -2,9 +2,12 @@ package org.payledger.tools.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
@@ -36,8 +39,12 @@ public final class LoadClient implements AutoCloseable {
     }
 
     public LoadClient(EventLoop loop, LoadSettings settings) {
+        this(loop, settings, NioSocketChannel::new);
+    }
+
+    LoadClient(EventLoop loop, LoadSettings settings, ChannelFactory<Channel> sockets) {
         this.loop = loop;
-        List<NodePool> pools = settings.urls().stream().map(url -> new NodePool(loop, url, settings)).toList();
+        List<NodePool> pools = settings.urls().stream().map(url -> new NodePool(loop, url, settings, sockets)).toList();
         nodes = pools;
         sweeper = loop.scheduleWithFixedDelay(() -> pools.forEach(NodePool::expire), SWEEP_MILLIS, SWEEP_MILLIS,
                 MILLISECONDS);

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -45,7 +45,7 @@ final class NodePool {
     private boolean up = true;
     private long failedNanos;
 
-    NodePool(EventLoop loop, URI url, LoadSettings settings) {
+    NodePool(EventLoop loop, URI url, LoadSettings settings, ChannelFactory<Channel> sockets) {
         this.loop = loop;
         this.settings = settings;
         String bearer = settings.apiKey() == null ? "" : "Authorization: Bearer " + settings.apiKey() + "\r\n";
@@ -54,7 +54,7 @@ final class NodePool {
         int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
         HttpDecoderConfig decoding = new HttpDecoderConfig().setMaxChunkSize(1 << 20)
                 .setHeadersFactory(DefaultHttpHeadersFactory.headersFactory().withValidation(false));
-        bootstrap = new Bootstrap().group(loop).channel(NioSocketChannel.class).remoteAddress(url.getHost(), port)
+        bootstrap = new Bootstrap().group(loop).channelFactory(sockets).remoteAddress(url.getHost(), port)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) settings.timeout().toMillis())
                 .handler(new ChannelInitializer<>() {
                     @Override

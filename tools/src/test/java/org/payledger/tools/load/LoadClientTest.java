@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -79,6 +80,18 @@ class LoadClientTest {
             Response response = client.call(Request.get("/"), PATIENCE).join();
             assertThat(response.status()).isEqualTo(201);
             assertThat(response.attempts()).isGreaterThanOrEqualTo(3);
+        }
+    }
+
+    @Test
+    void failsOnItsLoopWhenNoSocketCanBeMade() {
+        LoadSettings settings = LoadSettings.of(List.of(url(echo.getAddress().getPort())), null);
+        try (LoadClient client = new LoadClient(loops.next(), settings, () -> {
+            throw new ChannelException("Too many open files");
+        })) {
+            var answer = new CompletableFuture<String>();
+            client.send(Request.get("/"), response -> answer.complete(client.loop().inEventLoop() + " " + response));
+            assertThat(answer.join()).startsWith("true no answer:").endsWith("Too many open files");
         }
     }
 
