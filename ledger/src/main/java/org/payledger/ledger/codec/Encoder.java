@@ -90,27 +90,8 @@ public final class Encoder {
     }
 
     public void writeString(String value) {
-        int start = size;
-        int length = value.length();
-        writeInt(length);
-        reserve(length);
-        if (copyAscii(value, bytes, size)) {
-            size += length;
-        } else {
-            size = start;
-            writeBytes(value.getBytes(StandardCharsets.UTF_8));
-        }
-    }
-
-    /** Copies a byte for each character, and says whether that is the text's UTF-8, as it nearly always is. */
-    public static boolean copyAscii(String text, byte[] into, int offset) {
-        int bits = 0;
-        for (int i = 0; i < text.length(); i++) {
-            char next = text.charAt(i);
-            bits |= next;
-            into[offset + i] = (byte) next;
-        }
-        return bits < 0x80;
+        // The JDK's copy is vectorised, and quicker than a loop over the characters that would save its array.
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
     }
 
     public void writeBytes(byte[] value) {

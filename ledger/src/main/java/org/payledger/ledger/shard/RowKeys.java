@@ -3,7 +3,6 @@ package org.payledger.ledger.shard;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
@@ -34,10 +33,8 @@ public final class RowKeys {
     }
 
     static byte[] account(int slot, String id) {
-        byte[] key = new byte[2 + id.length()];
-        key[0] = (byte) (slot >>> Byte.SIZE);
-        key[1] = (byte) slot;
-        return Encoder.copyAscii(id, key, 2) ? key : concat(slot(slot), id.getBytes(StandardCharsets.UTF_8));
+        byte[] name = id.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(2 + name.length).putChar((char) slot).put(name).array();
     }
 
     public static String accountOf(byte[] key) {
