@@ -37,12 +37,17 @@ final class BlockIndex {
         return block == 0 ? 0 : columns.getAtIndex(LONG, blocks + block - 1L);
     }
 
+    /** The prefix of a block's separator. */
+    long prefix(int block) {
+        return columns.getAtIndex(LONG, block);
+    }
+
     /** The only block that can hold a key. */
     int blockOf(byte[] key, long prefix) {
         int low = 0;
         for (int high = blocks - 1; low < high;) {
             int middle = (low + high + 1) >>> 1;
-            long separator = columns.getAtIndex(LONG, middle);
+            long separator = prefix(middle);
             if (separator < prefix || (separator == prefix && separatorAtMost(middle, key))) low = middle;
             else
                 high = middle - 1;

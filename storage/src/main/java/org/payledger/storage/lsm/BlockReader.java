@@ -53,8 +53,8 @@ final class BlockReader {
         loaded = block;
     }
 
-    /** Reads a block and tests its checksum, without loading its rows. */
-    void check(int block) {
+    /** Reads a block and tests its checksum, without loading its rows. Returns its length as stored. */
+    int check(int block) {
         loaded = -1;
         if (block < firstBuffered || block >= endBuffered) fill(block);
         start = (int) (run.index.start(block) - run.index.start(firstBuffered));
@@ -62,6 +62,12 @@ final class BlockReader {
         if (Bytes.getInt(buffer, end) != RunInfo.blockChecksum(run.info.file(), block, buffer, start, end - start)) {
             throw run.file.damaged("block " + block + " fails its checksum");
         }
+        return end - start;
+    }
+
+    /** Copies the block that has just been checked, as it is stored. */
+    void copyChecked(byte[] into) {
+        System.arraycopy(buffer, start, into, 0, end - start);
     }
 
     private void fill(int block) {

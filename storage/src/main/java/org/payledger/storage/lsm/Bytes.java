@@ -35,6 +35,13 @@ final class Bytes {
         return word ^ Long.MIN_VALUE;
     }
 
+    /** The key of eight bytes that has a prefix. */
+    static byte[] ofPrefix(long prefix) {
+        byte[] key = new byte[Long.BYTES];
+        putLong(key, 0, prefix ^ Long.MIN_VALUE);
+        return key;
+    }
+
     static int getInt(byte[] bytes, int offset) {
         return (int) INTS.get(bytes, offset);
     }

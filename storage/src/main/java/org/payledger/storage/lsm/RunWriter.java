@@ -87,6 +87,31 @@ final class RunWriter implements AutoCloseable {
         if (blockLength >= shape.blockBytes()) endBlock();
     }
 
+    /**
+     * Adds a run's blocks as they are, which saves compressing them again. Only for the journal: its runs follow each
+     * other, have no filter, and have keys that are no longer than a prefix.
+     */
+    void append(Run run) throws IOException {
+        RunInfo info = run.info;
+        if (!info.compressed() || (rows > 0 && info.lowestPrefix() <= Bytes.prefix(lastKey, 0, lastKeyLength))) {
+            throw new IllegalStateException(info.file() + " cannot follow the rest of " + name);
+        }
+        if (rows == 0) lowestPrefix = info.lowestPrefix();
+        BlockReader reader = new BlockReader(run);
+        Row first = new Row();
+        for (int number = 0; number < info.blocks(); number++) {
+            first.key = Bytes.ofPrefix(number == 0 ? info.lowestPrefix() : run.index.prefix(number));
+            index.startBlock(first, Long.BYTES);
+            int length = reader.check(number);
+            block = Bytes.atLeast(block, length + Integer.BYTES);
+            reader.copyChecked(block);
+            writeBlock(block, length);
+        }
+        rows += info.rows();
+        lastKey = Bytes.ofPrefix(info.highestPrefix());
+        lastKeyLength = Long.BYTES;
+    }
+
     private void encode(Row row, int shared, boolean newLengths) {
         int valueBytes = Math.max(row.valueLength, 0);
         int needed = blockLength + 3 * Bytes.MAX_VARINT_BYTES + row.keyLength + valueBytes + Integer.BYTES;
@@ -113,11 +138,16 @@ final class RunWriter implements AutoCloseable {
             stored = compressed;
             length = compressor.compressByteArray(stored, 0, bound, block, 0, blockLength);
         }
+        blockLength = 0;
+        writeBlock(stored, length);
+    }
+
+    /** The array has room for the checksum. */
+    private void writeBlock(byte[] stored, int length) throws IOException {
         Bytes.putInt(stored, length, RunInfo.blockChecksum(name, index.blocks(), stored, 0, length));
         out.write(stored, 0, length + Integer.BYTES);
         written += length + Integer.BYTES;
         index.endBlock(written);
-        blockLength = 0;
         if (written - synced >= SYNC_BYTES) {
             file.getFD().sync();
             synced = written;

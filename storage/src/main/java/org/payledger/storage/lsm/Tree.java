@@ -137,9 +137,12 @@ final class Tree {
     }
 
     private void merge(List<Run> inputs, boolean oldest) throws IOException {
-        Run output = write(new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE)).toList()),
-                inputs.stream().mapToLong(run -> run.info.rows()).sum(),
-                inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow(), oldest);
+        long rows = inputs.stream().mapToLong(run -> run.info.rows()).sum();
+        long newestMicros = inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow();
+        Run output = shape.use() == Shape.Use.LOG
+                ? concatenate(inputs.reversed(), rows, newestMicros)
+                : write(new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE)).toList()), rows,
+                        newestMicros, oldest);
         synchronized (this) {
             List<Run> runs = new ArrayList<>(List.of(layers.runs));
             // The inputs are missing only if they expired meanwhile.
@@ -158,6 +161,16 @@ final class Tree {
             for (Row row = rows.next(); row != null; row = rows.next()) {
                 if (stopped) throw new CancellationException();
                 if (!(oldest && row.deleted())) writer.add(row);
+            }
+            return writer.finish(newestMicros);
+        });
+    }
+
+    private @Nullable Run concatenate(List<Run> oldestFirst, long rows, long newestMicros) throws IOException {
+        return directory.create(shape, rows, writer -> {
+            for (Run run : oldestFirst) {
+                if (stopped) throw new CancellationException();
+                writer.append(run);
             }
             return writer.finish(newestMicros);
         });

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -73,6 +74,34 @@ class LsmModelTest {
             store.advance(1, 0, Long.MAX_VALUE);
             model.assertHeldBy(store);
             store.close();
+        }
+        Disk.deleteTree(root);
+    }
+
+    @Example
+    void theJournalIsWholeAfterItsRunsAreJoined() throws IOException {
+        Path root = Files.createTempDirectory("store");
+        Random random = new Random(1);
+        List<byte[]> records = new ArrayList<>();
+        try (LsmStorage storage = new LsmStorage(1 << 22);
+                LsmStore store = storage.open(root.resolve("store"), () -> {})) {
+            for (int flush = 0; flush < 34; flush++) {
+                for (int i = random.nextInt(64, 1_200); i > 0; i--) {
+                    records.add(new byte[random.nextInt(150)]);
+                    random.nextBytes(records.getLast());
+                    store.append(records.getLast());
+                }
+                store.export(root.resolve("at" + flush)).join();
+            }
+            store.settle();
+            store.export(root.resolve("last")).join();
+            assertThat(Disk.list(root.resolve("last"))).hasSizeLessThan(20);
+            store.restore(root.resolve("last"));
+            for (int i = 0; i < records.size(); i++) {
+                int any = random.nextInt(records.size());
+                assertThat(store.read(i + 1L)).isEqualTo(records.get(i));
+                assertThat(store.read(any + 1L)).isEqualTo(records.get(any));
+            }
         }
         Disk.deleteTree(root);
     }
