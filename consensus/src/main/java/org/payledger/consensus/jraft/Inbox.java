@@ -25,6 +25,7 @@ import org.payledger.net.Network;
  */
 final class Inbox {
     private static final int MAX_WAITING = 256;
+    private static final int APPLY_BYTES = 48 << 10;
 
     private final EngineParts parts;
     private final ImpatientNode node;
@@ -35,6 +36,7 @@ final class Inbox {
     private final String self;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private final AtomicLong leaderCommitIndex = new AtomicLong();
+    private final AtomicLong untoldBytes = new AtomicLong();
     private volatile boolean closed;
 
     Inbox(EngineParts parts, ImpatientNode node, Outbox outbox, LeaderWatch watch, CheckpointAdapter checkpoints,
@@ -78,7 +80,8 @@ final class Inbox {
             case AppendEntriesRequest append -> {
                 watch.heardFrom(fromNode, append.getTerm());
                 leaderCommitIndex.accumulateAndGet(append.getCommittedIndex(), Math::max);
-                Runnable task = () -> handle(answer, () -> node.handleAppendEntriesRequest(append, answer));
+                AppendEntriesRequest paced = paced(append);
+                Runnable task = () -> handle(answer, () -> node.handleAppendEntriesRequest(paced, answer));
                 boolean routine = append.getTerm() == parts.log().vote().term() && isIdle();
                 if (!routine || !node.tryChanging(task)) enqueue(task, responder);
             }
@@ -91,6 +94,18 @@ final class Inbox {
                     () -> handle(answer, () -> checkpoints.install(fromNode, install, node, answer)));
             default -> throw new IllegalStateException("an objection was due to " + request.getClass());
         }
+    }
+
+    /**
+     * Nobody waits for a follower to apply, and waking its applier costs more than a small entry does. So it is told
+     * what is committed only by heartbeats, and whenever enough has gathered.
+     */
+    private AppendEntriesRequest paced(AppendEntriesRequest append) {
+        if (append.getEntriesCount() > 0 && untoldBytes.addAndGet(append.getSerializedSize()) < APPLY_BYTES) {
+            return append.toBuilder().setCommittedIndex(0).build();
+        }
+        untoldBytes.set(0);
+        return append;
     }
 
     private @Nullable String objection(int fromNode, Message request) {

@@ -28,7 +28,7 @@ public final class Log implements Closeable {
     private final Change.Start identity;
     private final ReentrantLock writing = new ReentrantLock();
     private final Batch batch = new Batch();
-    private @Nullable Segment active;
+    private volatile @Nullable Segment active;
     private @Nullable Witness witness;
     private @Nullable IOException failure;
     private volatile long serial;
@@ -204,6 +204,16 @@ public final class Log implements Closeable {
         }
     }
 
+    /**
+     * Makes the next file ready once the log is in real use, so that no write has to grow one. Only the thread that
+     * calls {@link #dropBefore} may call this.
+     */
+    public void prepare() throws IOException {
+        Segment current = active;
+        boolean inUse = current != null && current.end > Math.min(MAX_ZEROS_AHEAD, segmentBytes / 2);
+        if (inUse && !files.hasSpare()) files.addSpare(segmentBytes);
+    }
+
     @Override
     public void close() throws IOException {
         writing.lock();
@@ -232,7 +242,9 @@ public final class Log implements Closeable {
 
     private void writeBatch(List<? extends Entry> entries, @Nullable Change change) throws IOException {
         // Each run starts a new segment, so nothing is ever written over a torn batch.
-        if (active == null || active.end >= segmentBytes) active = files.next();
+        if (active == null || active.end >= segmentBytes || (wouldGrow(active, entries) && files.hasSpare())) {
+            active = files.next();
+        }
         Segment segment = active;
         batch.begin(segment.number, segment.end);
         Change.Start start = segment.end > 0 ? null : Objects.requireNonNullElse(contents.restate(), identity);
@@ -263,6 +275,15 @@ public final class Log implements Closeable {
             }
         }
         if (change != null || !entries.isEmpty()) unsealedSerial = serial;
+    }
+
+    /** Errs towards yes, by allowing a page for all that is not the entries' data. */
+    private static boolean wouldGrow(Segment segment, List<? extends Entry> entries) {
+        long end = (long) segment.end + Batch.PAGE_BYTES;
+        for (Entry entry : entries) {
+            if (entry instanceof Entry.Data data) end += data.bytes().remaining();
+        }
+        return segment.end > 0 && end > segment.allocated;
     }
 
     private void persist(Segment segment) throws IOException {

@@ -15,7 +15,7 @@ final class Segment implements Closeable {
     final Path path;
     final FileChannel channel;
     /** Where the next batch goes. */
-    int end;
+    volatile int end;
     /** How much of the file exists. An fsync within that part need not touch the file system's own journal. */
     int allocated;
     /** The highest index ever written here. */

@@ -2,8 +2,11 @@ package org.payledger.consensus.log;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,6 +19,8 @@ import org.payledger.storage.files.Disk;
  */
 final class SegmentFiles implements Closeable {
     private static final int MAX_SPARES = 10;
+    private static final String DRAFT = "spare.draft";
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
 
     private final Path directory;
     private final Deque<Segment> used = new ArrayDeque<>();
@@ -73,16 +78,36 @@ final class SegmentFiles implements Closeable {
         return followed && used.getFirst().highestIndex < firstIndexKept ? used.getFirst() : null;
     }
 
-    /** Takes the oldest segment out of the log. Only one thread may call this. */
+    synchronized boolean hasSpare() {
+        return !spares.isEmpty();
+    }
+
+    /** Writes a file of zeros for later, in pieces, so that the disk is never busy with it for long. */
+    void addSpare(int bytes) throws IOException {
+        Path draft = directory.resolve(DRAFT);
+        try (FileChannel file = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            for (int at = 0; at < bytes; at += ZEROS.capacity())
+                Device.REAL.persist(file, ZEROS.slice(0, Math.min(ZEROS.capacity(), bytes - at)), at);
+        }
+        recycle(draft);
+    }
+
+    /** Takes the oldest segment out of the log. Only one thread may call this and {@link #addSpare}. */
     void retireOldest() throws IOException {
         Segment oldest;
-        long number;
         synchronized (this) {
             oldest = used.removeFirst();
-            number = spares.size() < MAX_SPARES ? ++highestNumber : 0;
         }
         oldest.close();
-        Path spare = number == 0 ? oldest.path : Files.move(oldest.path, Segment.path(directory, number));
+        recycle(oldest.path);
+    }
+
+    private void recycle(Path file) throws IOException {
+        long number;
+        synchronized (this) {
+            number = spares.size() < MAX_SPARES ? ++highestNumber : 0;
+        }
+        Path spare = number == 0 ? file : Files.move(file, Segment.path(directory, number));
         Disk.sync(directory);
         synchronized (this) {
             // Files are used in the order of their numbers, so a spare that was overtaken meanwhile is of no use.

@@ -57,6 +57,7 @@ final class Upkeep {
         // The index is one turn old, so that a read that began before it rose has ended.
         log.dropBefore(firstIndexNeeded);
         firstIndexNeeded = engine.firstIndexNeeded();
+        log.prepare();
         if (log.serial() == lastSerial) log.seal();
         lastSerial = log.serial();
         if (now - savedAtNanos > SAVE_SIGHTINGS_NANOS) {

@@ -50,6 +50,7 @@ class LogTest {
                     long kept = next - random.nextInt(12);
                     model.removeIf(entry -> entry.index() < kept);
                     log.dropBefore(kept);
+                    if (step % 2 == 0) log.prepare();
                 }
                 case 7 -> {
                     model.clear();
@@ -168,6 +169,30 @@ class LogTest {
         Disk.deleteTree(directory());
         try (Log log = created()) {
             assertThat(log.witnessed(witness)).isEmpty();
+        }
+    }
+
+    @Test
+    void noWriteGrowsAFileOnceTheNextHasBeenPrepared() throws IOException {
+        Random random = new Random(4);
+        created().close();
+        List<Long> grewAt = new ArrayList<>();
+        List<Entry> written = new ArrayList<>();
+        try (Log log = open((file, bytes, offset) -> {
+            if (offset + bytes.remaining() > file.size()) grewAt.add((long) written.size());
+            file.write(bytes, offset);
+        })) {
+            for (long index = 1; index <= 40; index++) {
+                Entry entry = data(1, index, random.nextInt(3000), random);
+                log.append(List.of(entry));
+                written.add(entry);
+                log.prepare();
+            }
+        }
+        assertThat(grewAt).allMatch(count -> count < 4);
+        try (Log log = open(UNSYNCED)) {
+            for (Entry entry : written)
+                assertThat(log.read(entry.index())).isEqualTo(entry);
         }
     }
 
