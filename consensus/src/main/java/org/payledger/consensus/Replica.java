@@ -13,7 +13,8 @@ public interface Replica<A> extends AutoCloseable {
 
     /**
      * Proposes an entry. The attachment comes back exactly once: in {@link StateMachine#apply} when the entry is
-     * durable on a majority, or else in {@link StateMachine#abandon}. The array must not change afterwards.
+     * durable on a majority, or else in {@link StateMachine#abandon}. The array must not change afterwards. Entries
+     * that are in flight together may be logged in any order.
      *
      * @return false if nothing was proposed and the attachment will not come back: this replica does not lead, or too
      *         much is already in flight

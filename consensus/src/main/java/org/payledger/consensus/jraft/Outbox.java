@@ -19,6 +19,7 @@ import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.engine.EngineParts;
 import org.payledger.net.CallFailed;
@@ -60,14 +61,17 @@ final class Outbox implements RpcClient {
     public void invokeAsync(Endpoint to, Object request, @Nullable InvokeContext context, InvokeCallback callback,
             long timeoutMillis) {
         Thread caller = Thread.currentThread();
+        var returned = new AtomicBoolean();
         send(to.getPort(), (Message) request).whenComplete((reply, failure) -> {
-            // The caller holds the library's locks. Any other thread is the network's, which may do what cannot block.
-            if (!Thread.currentThread().equals(caller) && isRoutine(request, reply)) {
+            // Until this call returns, its thread holds the library's locks. Otherwise this is the network's thread,
+            // which may do what cannot block.
+            if ((returned.get() || !Thread.currentThread().equals(caller)) && isRoutine(request, reply)) {
                 callback.complete(reply, null);
             } else {
                 parts.workers().execute(() -> callback.complete(reply, failure));
             }
         });
+        returned.set(true);
     }
 
     private boolean isRoutine(Object request, @Nullable Message reply) {

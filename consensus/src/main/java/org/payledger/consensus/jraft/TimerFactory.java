@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -43,7 +44,34 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
 
     @Override
     public Scheduler getRaftScheduler(boolean shared, int workers, String name) {
-        return super.getRaftScheduler(true, workers, name);
+        return new Bounded(super.getRaftScheduler(true, workers, name), PATIENCE.get());
+    }
+
+    /**
+     * The library works out the delay before a heartbeat or a retry from two readings of the date. If the date is set
+     * back between them, that follower would hear nothing more for as long.
+     */
+    private record Bounded(Scheduler scheduler, Patience patience) implements Scheduler {
+        @Override
+        public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+            return scheduler.schedule(task, Math.min(unit.toMillis(delay), patience.solitudeMillis()),
+                    TimeUnit.MILLISECONDS);
+        }
+
+        @Override
+        public ScheduledFuture<?> scheduleAtFixedRate(Runnable task, long first, long period, TimeUnit unit) {
+            return scheduler.scheduleAtFixedRate(task, first, period, unit);
+        }
+
+        @Override
+        public ScheduledFuture<?> scheduleWithFixedDelay(Runnable task, long first, long delay, TimeUnit unit) {
+            return scheduler.scheduleWithFixedDelay(task, first, delay, unit);
+        }
+
+        @Override
+        public void shutdown() {
+            scheduler.shutdown();
+        }
     }
 
     /**
