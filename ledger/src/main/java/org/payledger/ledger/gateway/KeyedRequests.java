@@ -39,13 +39,15 @@ final class KeyedRequests {
         this.errands = errands;
     }
 
-    CompletableFuture<Outcome<Recorded>> submit(String text, Order order, BooleanSupplier wanted) {
+    CompletableFuture<Outcome<Recorded>> submit(String text, Order order, boolean repeated, BooleanSupplier wanted) {
         KeyHash key = KeyHash.of(sha256, text);
         Digest fingerprint = Digest.of(sha256, ORDERS.encode(order));
         int executor = executor(order);
         return calls.atOwner(key.slot(),
-                shard -> calls.start(shard,
-                        new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null)))
+                shard -> {
+                    Command claim = new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null);
+                    return repeated ? calls.write(shard, claim) : calls.start(shard, claim);
+                })
                 .thenCompose(reply -> reply instanceof Reply.Claimed claim
                         ? executeOrRenew(key, fingerprint, claim, order, wanted)
                         : completedFuture(reply))

@@ -1,6 +1,5 @@
 package org.payledger.server.api;
 
-import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.Ids;
@@ -14,7 +13,6 @@ import org.payledger.server.http.Routes;
 
 /** Account creation and the keyed requests, singly and in batches. Both ways share one path. */
 final class WriteRoutes {
-    private static final AsciiString KEY_HEADER = AsciiString.cached("Idempotency-Key");
     private static final String ACCOUNTS = "/v1/accounts";
     private static final String HOLDS = "/v1/holds/";
     private static final List<Orders> ORDERS = List.of(Orders.values());
@@ -36,7 +34,7 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<Response> single(Request request, Orders kind) {
-        String header = request.header(KEY_HEADER);
+        String header = request.header(Request.IDEMPOTENCY_KEY);
         if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
         String key = Syntax.key(Syntax.unquote(header), "the header Idempotency-Key");
         Fields body = Fields.parse(kind == Orders.VOID && request.body().length == 0 ? NO_FIELDS : request.body());
@@ -81,7 +79,7 @@ final class WriteRoutes {
     private CompletableFuture<Answer> submit(Request request, Orders kind, String id, String key, Fields body) {
         Ids ids = request.gateway().ids();
         Order order = kind.read(body, id, ids);
-        return request.gateway().submit(key, order, request::wanted).handle((outcome, failure) -> {
+        return request.gateway().submit(key, order, request.repeats(), request::wanted).handle((outcome, failure) -> {
             Answer answer = failure != null
                     ? Answer.of(failure)
                     : Answer.of(outcome, recorded -> json -> Documents.created(json, ids, recorded));

@@ -16,8 +16,12 @@ final class Admission {
     static final int FLOOR_BYTES = 128 << 10;
     static final int FLOOR_REQUESTS = 8;
 
+    private static final int TIGHT_MILLIS = Integer.getInteger("payledger.tight", 500);
+
     private final long[] finishedIn = new long[SLICES];
     private long slice;
+    private boolean refused;
+    private long refusedNanos;
     private long bytes;
     private int requests;
     private boolean behind;
@@ -25,12 +29,16 @@ final class Admission {
     private long lastBehindNanos;
 
     /** If it returns true, call {@link #finished} when the request has been answered. */
-    boolean admit(int size, long nanos) {
-        if (bytes > FLOOR_BYTES && requests >= FLOOR_REQUESTS && bytes > finishedLately(nanos)) {
+    boolean admit(int size, boolean favoured, long nanos) {
+        if (bytes > FLOOR_BYTES && requests >= FLOOR_REQUESTS && bytes > limit(favoured, nanos)) {
             if (!behind || nanos - lastBehindNanos > WINDOW_NANOS) behindSinceNanos = nanos;
             behind = true;
             lastBehindNanos = nanos;
-            if (nanos - behindSinceNanos > WINDOW_NANOS) return false;
+            if (nanos - behindSinceNanos > WINDOW_NANOS) {
+                refusedNanos = nanos;
+                refused = true;
+                return false;
+            }
         }
         force(size);
         return true;
@@ -47,6 +55,14 @@ final class Admission {
         requests--;
         advance(nanos);
         finishedIn[Math.floorMod(slice, SLICES)] += size;
+    }
+
+    /** Favoured requests have room of their own, so that they are let in while others are refused. */
+    private long limit(boolean favoured, long nanos) {
+        long limit = refused && nanos - refusedNanos < 2 * WINDOW_NANOS
+                ? finishedLately(nanos) * TIGHT_MILLIS / 500
+                : finishedLately(nanos);
+        return favoured ? 2 * Math.max(limit, FLOOR_BYTES) : limit;
     }
 
     private long finishedLately(long nanos) {

@@ -199,7 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         exchange.response = response;
         release(exchange);
         long now = System.nanoTime();
-        loop.finished(exchange, now);
+        loop.finished(exchange, response.status(), now);
         exchange.endpoint.record(response.status(), now - exchange.startNanos);
         if (!channel.isActive()) return;
         if (addUnread(exchange.responseBytes()) && unreadBytes > WRITE_BYTES && !channel.isWritable()) channel.close();

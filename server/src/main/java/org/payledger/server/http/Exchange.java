@@ -39,6 +39,9 @@ final class Exchange {
     boolean trusted;
     /** Whether its connection has closed. */
     boolean abandoned;
+    /** Its idempotency key, as {@link RecentKeys} knows it. */
+    int keyMark;
+    boolean repeats;
     boolean keepAlive;
     boolean awaitsContinue;
     @Nullable

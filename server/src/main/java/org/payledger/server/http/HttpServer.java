@@ -58,9 +58,10 @@ public final class HttpServer implements AutoCloseable {
         this.listener = listener;
         this.router = new Router(routes, registry);
         this.authenticator = authenticator;
+        RecentKeys recentKeys = new RecentKeys();
         for (EventExecutor executor : listener.workers()) {
             EventLoop loop = (EventLoop) executor;
-            loops.put(loop, new Loop(loop, gateways.apply(loop), listener.limits().inFlightBytes()));
+            loops.put(loop, new Loop(loop, gateways.apply(loop), listener.limits().inFlightBytes(), recentKeys));
         }
         Gauge.builder("payledger.http.connections", connections, ChannelGroup::size)
                 .description("Open client connections").register(registry);

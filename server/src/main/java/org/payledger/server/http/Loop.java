@@ -21,13 +21,17 @@ final class Loop {
     private final Runnable sendAnswers = this::sendAnswers;
     private final Admission admission = new Admission();
     private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
+    private final Turns turns;
+    private final RecentKeys recentKeys;
     private boolean sendScheduled;
     private int inFlightBytes;
     private long unreadBytes;
 
-    Loop(EventLoop eventLoop, Gateway gateway, int budgetBytes) {
+    Loop(EventLoop eventLoop, Gateway gateway, int budgetBytes, RecentKeys recentKeys) {
+        this.recentKeys = recentKeys;
         this.gateway = gateway;
         this.eventLoop = eventLoop;
+        turns = new Turns(eventLoop, System::nanoTime);
         this.budgetBytes = budgetBytes;
     }
 
@@ -45,15 +49,21 @@ final class Loop {
         // Operators and their probes must get through to a node that is overloaded.
         if (permission == Permission.ADMIN || (permission == Permission.PUBLIC && exchange.bodyLength() == 0)) {
             admission.force(exchange.reservedBytes);
-        } else if (!admission.admit(exchange.reservedBytes, nanos)) {
-            return false;
+        } else {
+            exchange.keyMark = RecentKeys.mark(exchange.head.headers().get(Request.IDEMPOTENCY_KEY));
+            exchange.repeats = recentKeys.contains(exchange.keyMark);
+            if (!turns.admit(exchange.reservedBytes, exchange.repeats, nanos)
+                    || !admission.admit(exchange.reservedBytes, exchange.repeats, nanos))
+                return false;
         }
         exchange.admittedBytes = exchange.reservedBytes;
         return true;
     }
 
-    void finished(Exchange exchange, long nanos) {
-        if (exchange.admittedBytes > 0) admission.finished(exchange.admittedBytes, nanos);
+    void finished(Exchange exchange, int status, long nanos) {
+        if (exchange.admittedBytes == 0) return;
+        admission.finished(exchange.admittedBytes, nanos);
+        if (status != BUSY.status()) recentKeys.add(exchange.keyMark);
     }
 
     /** Notes a connection on which a body is arriving from a caller who has proved nothing yet. */

@@ -1,11 +1,14 @@
 package org.payledger.server.http;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 
 /** A whole request whose caller has the route's permission. */
 public final class Request {
+    public static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+
     private final Exchange exchange;
     private final byte[] body;
     private final Loop loop;
@@ -43,6 +46,11 @@ public final class Request {
     /** Whether the caller still waits for the answer. To be asked on the event loop. */
     public boolean wanted() {
         return !exchange.abandoned;
+    }
+
+    /** Whether this node has probably worked on the request's idempotency key before. */
+    public boolean repeats() {
+        return exchange.repeats;
     }
 
     /** When the request's head arrived, by {@link System#nanoTime}. */
