@@ -9,13 +9,16 @@ public final class JvmOptions {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final String COMMON = """
             # Read by `payledger node`. The node sizes its threads and caches by these cores and this heap.
-            -XX:+UseParallelGC
+            # The JVM picks the collector: Serial on one core, and on more G1, which has no long pause to cause an election.
             # Nearly everything dies young, so the young generation is small and fixed, and its pauses are short.
             -XX:NewRatio=7
-            -XX:-UseAdaptiveSizePolicy
-            -XX:InitialSurvivorRatio=6
+            -XX:SurvivorRatio=4
+            -XX:TargetSurvivorRatio=90
             -XX:MaxTenuringThreshold=4
-            -XX:InitialTenuringThreshold=4
+            # Less inlining halves the time spent compiling, during which a new node is slow.
+            -XX:MaxInlineLevel=7
+            -XX:FreqInlineSize=120
+            -XX:InlineSmallCode=1000
             # Without these, loading and compiling classes causes full collections.
             -XX:MetaspaceSize=256m
             -XX:SweeperThreshold=60
