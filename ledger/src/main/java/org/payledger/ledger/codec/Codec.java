@@ -1,6 +1,6 @@
 package org.payledger.ledger.codec;
 
-import java.lang.invoke.MethodHandle;
+import java.util.Objects;
 
 /**
  * Encodes one record type, or a sealed interface of {@link Tag}ged records. Components may be {@code long},
@@ -8,25 +8,14 @@ import java.lang.invoke.MethodHandle;
  * types, and lists of them; those marked {@link Nullable} may be null. A type may not contain itself. Thread-safe.
  */
 public final class Codec<T> {
-    private static final ClassValue<Codec<?>> CODECS = new ClassValue<>() {
-        @Override
-        protected Codec<?> computeValue(Class<?> type) {
-            return new Codec<>(Handles.of(type));
-        }
-    };
+    private final Coder coder;
 
-    private final MethodHandle writer;
-    private final MethodHandle reader;
-
-    Codec(Handles handles) {
-        Handles erased = handles.erased();
-        writer = erased.writer();
-        reader = erased.reader();
+    private Codec(Coder coder) {
+        this.coder = coder;
     }
 
-    @SuppressWarnings("unchecked")
     public static <T> Codec<T> of(Class<T> type) {
-        return (Codec<T>) CODECS.get(type);
+        return new Codec<>(Coders.of(type));
     }
 
     public byte[] encode(T value) {
@@ -44,25 +33,15 @@ public final class Codec<T> {
     }
 
     public void write(Encoder out, T value) {
-        try {
-            writer.invokeExact(out, (Object) value);
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
-        }
+        coder.write(out, value);
     }
 
     @SuppressWarnings("unchecked")
     public T read(Decoder in) {
         try {
-            return (T) (Object) reader.invokeExact(in);
+            return (T) Objects.requireNonNull(coder.read(in));
         } catch (IllegalArgumentException refusedByConstructor) {
             throw new MalformedException(refusedByConstructor.toString());
-        } catch (RuntimeException | Error e) {
-            throw e;
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
         }
     }
 }
