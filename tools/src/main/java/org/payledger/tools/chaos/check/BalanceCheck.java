@@ -25,14 +25,14 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
             for (List<Step> steps : books.steps(account)) {
                 long heldBefore = 0;
                 for (Step step : steps) {
-                    if (step.amount() < 0 || step.held() > heldBefore) debit(account, creditLimit, step);
+                    if (step.amount() < 0 || step.held() > heldBefore) debit(account, creditLimit, steps, step);
                     heldBefore = step.held();
                 }
             }
         }
     }
 
-    private void debit(String account, long creditLimit, Step step) {
+    private void debit(String account, long creditLimit, List<Step> steps, Step step) {
         Instant time = step.commit().transaction().time();
         long left = creditLimit + books.asOf(account, time, totals -> totals.balance() - totals.held());
         findings.expect(NO_OVERDRAFT, left >= 0, () -> account + " is short by " + -left + " after " + step);
@@ -43,7 +43,7 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
         if (outcome != null && voluntary) {
             // Away from the account's home, the most that can be asked is that the debt was paid at some instant.
             findings.expect(NO_OVERDRAFT,
-                    step.owed() == 0 && books.during(account, outcome.window(), Step::owed).least() == 0,
+                    books.owedAtHome(account, steps, step) == 0 && books.during(account, outcome.window(), Step::owed).least() <= 0,
                     () -> account + " spent while in debt: " + step);
         }
     }

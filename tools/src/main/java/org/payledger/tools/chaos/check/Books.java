@@ -85,8 +85,29 @@ final class Books {
     long asOf(String account, Instant time, ToLongFunction<Step> total) {
         long sum = 0;
         for (List<Step> steps : steps(account))
-            sum += after(steps, count(steps, step -> !step.commit().transaction().time().isAfter(time)), total);
+            sum += after(steps, upTo(steps, time), total);
         return sum;
+    }
+
+    /**
+     * The account's whole debt after one of a partition's steps, or 0 if it was last changed on another partition. Only
+     * a home borrows and repays, but a home can move, and then no partition's own total is the debt.
+     */
+    long owedAtHome(String account, List<Step> partition, Step step) {
+        Instant time = step.commit().transaction().time();
+        Map<Integer, List<Step>> debts = accounts.getOrDefault(OWED + account, Map.of());
+        List<Step> home = List.of();
+        Instant latest = Instant.MIN;
+        for (var debt : debts.entrySet()) {
+            int count = upTo(debt.getValue(), time);
+            Instant changed = count == 0 ? Instant.MIN : debt.getValue().get(count - 1).commit().transaction().time();
+            if (changed.isAfter(latest)) {
+                latest = changed;
+                home = accounts.getOrDefault(account, Map.of()).getOrDefault(debt.getKey(), List.of());
+            }
+        }
+        if (home.isEmpty() || !home.getFirst().equals(partition.getFirst())) return 0;
+        return step.owed() + asOf(account, time, Step::owed) - after(partition, upTo(partition, time), Step::owed);
     }
 
     /** Each partition may be seen at any instant of the window, so at any prefix between two bounds. */
@@ -121,6 +142,10 @@ final class Books {
                 high = middle;
         }
         return low;
+    }
+
+    private static int upTo(List<Step> steps, Instant time) {
+        return count(steps, step -> !step.commit().transaction().time().isAfter(time));
     }
 
     private static long after(List<Step> steps, int prefix, ToLongFunction<Step> total) {

@@ -116,6 +116,18 @@ class CheckerTest {
     }
 
     @Test
+    void aDebtMayBeRepaidOnAnotherPartitionThanItArose() {
+        for (int first = 0; first < 2; first++) {
+            for (int repaid : List.of(5, 4)) {
+                Story story = new Story().post(first, "txn_8", "shortfall", entries("owed:shop -5, shop 5"))
+                        .post(1 - first, "txn_9", "repayment", entries("shop " + -repaid + ", owed:shop " + repaid));
+                if (repaid == 5) holds(paidOut(story, "k2", 1));
+                else if (first == 0) breaks(NO_OVERDRAFT, paidOut(story, "k2", 1));
+            }
+        }
+    }
+
+    @Test
     void aReadMustHoldWhatWasAcknowledged() {
         holds(paidOut(new Story(), "k2", 40).ask(READ_SHOP, balance(500)));
         breaks(FRESH_READS, paidOut(new Story(), "k2", 40).ask(READ_SHOP, balance(540)));
