@@ -44,6 +44,15 @@ final class Admission {
         return true;
     }
 
+    void tighten(long nanos) {
+        if (TIGHT_MILLIS == 500) return;
+        refused = true;
+        refusedNanos = nanos;
+        behind = true;
+        lastBehindNanos = nanos;
+        behindSinceNanos = nanos - 2 * WINDOW_NANOS;
+    }
+
     /** Lets a request in whatever the load. */
     void force(int size) {
         bytes += size;

@@ -107,12 +107,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             exchange.parameter = match.parameter();
             checkLength(exchange, HttpUtil.getContentLength(head, 0L));
             exchange.trusted = guard.check(exchange);
-            reserve(exchange, Limits.REQUEST_OVERHEAD_BYTES);
-            if (!exchange.trusted) receiveFromStranger(exchange);
-            if (expectsContinue) {
+            if (!reserve(exchange, Limits.REQUEST_OVERHEAD_BYTES)) {
+                if (expectsContinue) exchange.keepAlive = false;
+            } else if (expectsContinue) {
                 exchange.awaitsContinue = true;
                 sendSoon();
             }
+            if (!exchange.trusted && exchange.response == null) receiveFromStranger(exchange);
         } catch (Problem problem) {
             // A caller that was waiting for leave may or may not send its body now, so the stream cannot be trusted.
             if (expectsContinue) exchange.keepAlive = false;
@@ -146,7 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             if (content.decoderResult().isFailure()) throw malformed(exchange, content.decoderResult().cause());
             if (exchange.response != null) return;
             checkLength(exchange, (long) exchange.bodyLength() + content.content().readableBytes());
-            reserve(exchange, content.content().readableBytes());
+            if (!reserve(exchange, content.content().readableBytes())) return;
             exchange.append(content.content());
             if (last) dispatch(exchange);
         } catch (RuntimeException failure) {
@@ -170,9 +171,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (bodyBytes > limit) throw Problem.tooLarge("the body may have at most " + limit + " bytes");
     }
 
-    private void reserve(Exchange exchange, int bytes) {
-        if (!loop.reserve(bytes, this)) throw Problem.overloaded("this node has too many requests in flight");
-        exchange.reservedBytes += bytes;
+    /** Refuses the request if there is no room. */
+    private boolean reserve(Exchange exchange, int bytes) {
+        boolean room = loop.reserve(bytes, this);
+        if (room) exchange.reservedBytes += bytes;
+        else
+            answer(exchange, Loop.FULL);
+        return room;
     }
 
     private void dispatch(Exchange exchange) {

@@ -52,6 +52,7 @@ final class Loop {
         } else {
             exchange.keyMark = RecentKeys.mark(exchange.head.headers().get(Request.IDEMPOTENCY_KEY));
             exchange.repeats = recentKeys.contains(exchange.keyMark);
+            if (turns.overloaded()) admission.tighten(nanos);
             if (!turns.admit(exchange.reservedBytes, exchange.repeats, nanos)
                     || !admission.admit(exchange.reservedBytes, exchange.repeats, nanos))
                 return false;

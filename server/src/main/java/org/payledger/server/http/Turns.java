@@ -58,6 +58,10 @@ final class Turns {
         return true;
     }
 
+    boolean overloaded() {
+        return turnsToCalm > 0;
+    }
+
     private void begin(long now) {
         if (now - endNanos > endNanos - startNanos) behindNanos = 0;
         inTurn = true;

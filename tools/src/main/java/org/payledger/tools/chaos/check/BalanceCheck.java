@@ -43,7 +43,8 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
         if (outcome != null && voluntary) {
             // Away from the account's home, the most that can be asked is that the debt was paid at some instant.
             findings.expect(NO_OVERDRAFT,
-                    books.owedAtHome(account, steps, step) == 0 && books.during(account, outcome.window(), Step::owed).least() <= 0,
+                    books.owedAtHome(account, steps, step) == 0
+                            && books.during(account, outcome.window(), Step::owed).least() <= 0,
                     () -> account + " spent while in debt: " + step);
         }
     }
