@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.model.Page;
+import org.payledger.client.model.Payment;
 import org.payledger.client.model.Transaction;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.reconcile.Clue.Row;
@@ -130,7 +132,10 @@ final class Reconciliation {
     private void judge(List<Clue> clues) {
         progress.add(1);
         Judge.Verdict verdict = judge.judge(clues);
-        if (wholeLedger || (verdict.differences().isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance))) {
+        boolean sure = wholeLedger
+                ? !lacksRefund(verdict)
+                : verdict.differences().isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance);
+        if (sure) {
             record(verdict);
             return;
         }
@@ -138,8 +143,22 @@ final class Reconciliation {
             List<Clue> whole = clues.stream().filter(Row.class::isInstance)
                     .collect(Collectors.toCollection(ArrayList::new));
             timeline(clues.getFirst().payment()).forEach(transaction -> Clue.of(transaction).ifPresent(whole::add));
-            record(judge.judge(whole));
+            Judge.Verdict again = judge.judge(whole);
+            record(lacksRefund(again) ? judge.judge(withoutReplacedRefunds(whole)) : again);
         });
+    }
+
+    private static boolean lacksRefund(Judge.Verdict verdict) {
+        return verdict.differences().stream().anyMatch(
+                one -> one.part() == Clue.Part.REFUND && one.finding() == Difference.Finding.MISSING_IN_REPORT);
+    }
+
+    /** A payment no longer lists a refund whose id the ledger made up, once the processor's notice stands in for it. */
+    private List<Clue> withoutReplacedRefunds(List<Clue> clues) {
+        Set<String> listed = ledger.payment(clues.getFirst().payment()).orElseThrow().refunds().stream()
+                .map(Payment.Adjustment::id).collect(Collectors.toSet());
+        return clues.stream().filter(clue -> !(clue instanceof Clue.Learned fact && fact.part() == Clue.Part.REFUND)
+                || listed.contains(fact.subject())).toList();
     }
 
     private List<Transaction> timeline(String payment) {

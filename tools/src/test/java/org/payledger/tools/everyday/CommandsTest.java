@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.client.Json;
+import org.payledger.client.model.Notification;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewTransfer;
@@ -55,6 +57,26 @@ record CommandsTest(TestCluster cluster) {
         assertThat(json("statement ann --limit 2").get("entries")).hasSize(2);
         assertThat(json("payments --merchant cafe").at("/0/amount_refunded").asLong()).isEqualTo(25_000);
         assertThat(run("snapshot")).containsPattern("total USD +0.00 USD");
+    }
+
+    @Test
+    void reconcilesARefundWhoseNoticeBoreAnotherId(@TempDir Path dir) throws IOException {
+        run("account create buyer customer CHF --opening-balance 1000");
+        run("account create kiosk merchant CHF");
+        String id = json("pay buyer kiosk 1000 CHF").get("id").asString();
+        String noticed = json("refund " + id + " 300").get("id").asString();
+        String unnoticed = json("refund " + id + " 200").get("id").asString();
+        cluster.client().build().report(new Notification("evt", "refund.succeeded", id, null, "re_1", null, 300L))
+                .join().orThrow();
+        Path report = Files.writeString(dir.resolve("report.csv"), """
+                category,payment,source_id,currency,gross
+                charge,#,,CHF,10.00
+                refund,#,re_1,CHF,-3.00
+                """.replace("#", id));
+        for (String period : List.of("", " --from 2020-01-01")) {
+            assertThat(attempt("reconcile " + report + " --json" + period).out().lines().filter(line -> line.contains(id)))
+                    .singleElement().asString().contains("missing_in_report", unnoticed).doesNotContain(noticed);
+        }
     }
 
     @Test
