@@ -1,9 +1,8 @@
 package org.payledger.tools;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.backup.BackupCommand;
 import org.payledger.tools.backup.RestoreCommand;
@@ -37,47 +36,41 @@ import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code payledger} command. */
-@Command(name = "payledger", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT, subcommands = {
-        UpCommand.class,
-        InitCommand.class,
-        NodeCommand.class,
-        StatusCommand.class,
-        ClusterCommand.class,
-        AccountCommand.class,
-        PayCommand.class,
-        TransferCommand.class,
-        RefundCommand.class,
-        HoldCommand.class,
-        ReverseCommand.class,
-        ShowCommand.class,
-        StatementCommand.class,
-        PaymentsCommand.class,
-        ExceptionsCommand.class,
-        SnapshotCommand.class,
-        ExportCommand.class,
-        VerifyCommand.class,
-        BackupCommand.class,
-        RestoreCommand.class,
-        KeysCommand.class,
-        BenchCommand.class,
-        ChaosCommand.class,
-        HelpCommand.class,
-        ReconcileCommand.class,
-        ProcessorCommand.class,
-}, description = "A double-entry ledger that applies every payment exactly once.")
+@Command(name = "payledger", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT, description = "A double-entry ledger that applies every payment exactly once.")
 public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(UpCommand.class, InitCommand.class, NodeCommand.class,
+            StatusCommand.class, ClusterCommand.class, AccountCommand.class, PayCommand.class, TransferCommand.class,
+            RefundCommand.class, HoldCommand.class, ReverseCommand.class, ShowCommand.class, StatementCommand.class,
+            PaymentsCommand.class, ExceptionsCommand.class, SnapshotCommand.class, ExportCommand.class,
+            VerifyCommand.class, BackupCommand.class, RestoreCommand.class, KeysCommand.class, BenchCommand.class,
+            ChaosCommand.class, HelpCommand.class, ReconcileCommand.class, ProcessorCommand.class);
+
     private Main() {}
 
     public static void main(String[] args) {
         // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
-        System.exit(commandLine().setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8)).execute(args));
+        System.exit(commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .execute(args));
     }
 
     /** The command with all its subcommands, ready to execute. */
     public static CommandLine commandLine() {
+        return commandLine(COMMANDS);
+    }
+
+    /** Reading every subcommand's options takes longer than most of them take to run. */
+    private static List<Class<?>> neededFor(String[] args) {
+        return COMMANDS.stream().filter(command -> args.length > 0 && command != HelpCommand.class
+                && command.getAnnotation(Command.class).name().equals(args[0])).findFirst()
+                .<List<Class<?>>>map(List::of).orElse(COMMANDS);
+    }
+
+    private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine line = new CommandLine(new Main());
-        requireNonNull(line.getSubcommands().get("processor")).addSubcommand(new DrillCommand());
         line.getCommandSpec().version("payledger " + Main.class.getPackage().getImplementationVersion());
+        commands.forEach(line::addSubcommand);
+        CommandLine processor = line.getSubcommands().get("processor");
+        if (processor != null) processor.addSubcommand(new DrillCommand());
         return line.setExecutionExceptionHandler(CommandFailure::report)
                 .setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false).setUsageHelpAutoWidth(true);
     }

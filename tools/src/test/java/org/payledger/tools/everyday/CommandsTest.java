@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,10 +16,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.client.Json;
-import org.payledger.client.model.Notification;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Notification;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 import org.payledger.tools.cluster.TestCluster.Run;
@@ -74,7 +74,8 @@ record CommandsTest(TestCluster cluster) {
                 refund,#,re_1,CHF,-3.00
                 """.replace("#", id));
         for (String period : List.of("", " --from 2020-01-01")) {
-            assertThat(attempt("reconcile " + report + " --json" + period).out().lines().filter(line -> line.contains(id)))
+            assertThat(
+                    attempt("reconcile " + report + " --json" + period).out().lines().filter(line -> line.contains(id)))
                     .singleElement().asString().contains("missing_in_report", unnoticed).doesNotContain(noticed);
         }
     }
