@@ -27,7 +27,7 @@ final class LedgerRoutes {
         return request.gateway().snapshot().thenApply(snapshot -> Response.json(201, json -> {
             json.writeStartObject().writeStringProperty("as_of", Times.format(snapshot.asOf()));
             json.writeObjectPropertyStart("totals");
-            snapshot.totals().forEach(total -> Documents.exact(json, total.currency(), total.net().toBigInteger()));
+            snapshot.totals().forEach(total -> Documents.exact(json, total.currency(), total.amount()));
             json.writeEndObject().writeEndObject();
         }));
     }

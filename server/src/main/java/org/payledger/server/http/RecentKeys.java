@@ -1,7 +1,6 @@
 package org.payledger.server.http;
 
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.model.Hashes;
 
 /**
  * Roughly the last million idempotency keys that this node has worked on. A request that repeats one needs no new
@@ -16,7 +15,7 @@ final class RecentKeys {
     private final int[] marks = new int[SLOTS];
 
     static int mark(@Nullable String key) {
-        return key == null ? NONE : (int) Hashes.mix(key.hashCode());
+        return key == null ? NONE : (int) ((key.hashCode() * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
     }
 
     boolean contains(int mark) {
