@@ -10,6 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.MergePolicy.Span;
 import org.slf4j.Logger;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /** One table's {@link Layers}, and the background work that changes them. Thread-safe; no lock is held during I/O. */
@@ -17,6 +20,7 @@ final class Tree {
     private static final Logger LOG = LoggerFactory.getLogger(Tree.class);
     /** This many times the fan-in of runs waiting to be merged means that merges are losing the race. */
     private static final int BACKLOG_FAN_INS = 12;
+    private static final int MAX_MERGES = 4;
 
     final Shape shape;
     private final StoreDirectory directory;
@@ -25,8 +29,10 @@ final class Tree {
     private volatile Layers layers;
     private volatile boolean stopped;
     private volatile boolean backlogged;
+    private final AtomicLong flushedRows = new AtomicLong();
     private Retention retention = Retention.UNKNOWN;
-    private @Nullable CompletableFuture<Void> merge;
+    /** The merges that are running, by their inputs. */
+    private final Map<List<Run>, CompletableFuture<Void>> merges = new HashMap<>();
 
     Tree(Shape shape, List<Run> runs, StoreDirectory directory, Workers workers, Consumer<Throwable> onFailure) {
         this.shape = shape;
@@ -63,6 +69,7 @@ final class Tree {
         Memtable memtable = before.frozen.getLast();
         Run run = write(new MemtableCursor(memtable, memtable.mark(), Bytes.NONE, true), memtable.keys(), newestMicros,
                 before.runs.length == 0);
+        flushedRows.addAndGet(memtable.keys());
         Memtable cache = null;
         if (shape.cachesFlushed()) {
             long rows = before.infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
@@ -97,27 +104,34 @@ final class Tree {
         old.release();
     }
 
+    /** Looks at each stretch of runs between running merges, so that small runs do not pile up behind a long one. */
     private void considerMerge() {
-        Span span = MergePolicy.choose(shape, layers.infos(), retention);
-        backlogged = span.size() > BACKLOG_FAN_INS * shape.use().fanIn;
-        if (merge == null && !stopped && span.size() > 0) {
-            merge = CompletableFuture.runAsync(this::mergeOnce, workers.merger());
+        List<Run> runs = List.of(layers.runs);
+        boolean behind = false;
+        for (int from = 0, to = 0; from < runs.size(); from = ++to) {
+            while (to < runs.size() && !isMerging(runs.get(to)))
+                to++;
+            if (to == from) continue;
+            Span span = MergePolicy.choose(shape, layers.infos().subList(from, to), retention);
+            behind |= span.size() > BACKLOG_FAN_INS * shape.use().fanIn;
+            if (merges.size() == MAX_MERGES || stopped || span.size() == 0) continue;
+            List<Run> inputs = runs.subList(from + span.from(), from + span.to());
+            boolean oldest = from + span.to() == runs.size();
+            inputs.forEach(Run::retain);
+            merges.put(inputs, CompletableFuture.runAsync(() -> mergeOnce(inputs, oldest), workers.merger()));
         }
+        backlogged = behind;
     }
 
-    private void mergeOnce() {
+    private boolean isMerging(Run run) {
+        return merges.keySet().stream().anyMatch(inputs -> inputs.contains(run));
+    }
+
+    private void mergeOnce(List<Run> inputs, boolean oldest) {
         boolean merged = false;
         try {
-            List<Run> inputs;
-            boolean oldest;
-            synchronized (this) {
-                Span span = MergePolicy.choose(shape, layers.infos(), retention);
-                inputs = List.of(layers.runs).subList(span.from(), span.to());
-                oldest = span.to() == layers.runs.length;
-                inputs.forEach(Run::retain);
-            }
             try {
-                if (!inputs.isEmpty()) merge(inputs, oldest);
+                merge(inputs, oldest);
             } finally {
                 inputs.forEach(Run::release);
             }
@@ -131,7 +145,7 @@ final class Tree {
             onFailure.accept(e);
         }
         synchronized (this) {
-            merge = null;
+            merges.remove(inputs);
             if (merged) considerMerge();
         }
     }
@@ -141,7 +155,7 @@ final class Tree {
         long newestMicros = inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow();
         Run output = shape.use() == Shape.Use.LOG
                 ? concatenate(inputs.reversed(), rows, newestMicros)
-                : write(new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE)).toList()), rows,
+                : write(new PacedCursor(new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE)).toList()), flushedRows::get), rows,
                         newestMicros, oldest);
         synchronized (this) {
             List<Run> runs = new ArrayList<>(List.of(layers.runs));
@@ -178,17 +192,17 @@ final class Tree {
 
     /** Whether no merge is running or due. */
     synchronized boolean settled() {
-        return merge == null;
+        return merges.isEmpty();
     }
 
-    /** Abandons any merge, and lets go of the layers. No flush may be running. */
+    /** Abandons its merges, and lets go of the layers. No flush may be running. */
     void close() {
-        CompletableFuture<Void> running;
+        List<CompletableFuture<Void>> running;
         synchronized (this) {
             stopped = true;
-            running = merge;
+            running = List.copyOf(merges.values());
         }
-        if (running != null) running.join();
+        running.forEach(CompletableFuture::join);
         layers.release();
     }
 }

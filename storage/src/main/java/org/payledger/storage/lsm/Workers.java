@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A node's background threads. A store queues at most one flush, and a tree one merge, so those pools need no bound;
+ * A node's background threads. A store queues at most one flush, and a tree a few merges, so those pools need no bound;
  * with one, a long merge would hold up the short ones.
  */
 record Workers(ExecutorService flusher, ExecutorService merger, ExecutorService cleaner) implements AutoCloseable {

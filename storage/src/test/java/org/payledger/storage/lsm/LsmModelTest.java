@@ -16,6 +16,8 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.payledger.storage.Model;
 import org.payledger.storage.StoreView;
+import java.nio.ByteBuffer;
+import org.payledger.ledger.store.Table;
 import org.payledger.storage.files.Disk;
 
 /** Any sequence of writes, views, checkpoints, restarts and restores leaves the store equal to sorted maps. */
@@ -104,6 +106,35 @@ class LsmModelTest {
             }
         }
         Disk.deleteTree(root);
+    }
+
+    /** The first merge is long enough to rest, so the deletions are merged beside it and must keep their tombstones. */
+    @Example
+    void rowsDeletedDuringALongMergeStayDeleted() throws IOException {
+        Path root = Files.createTempDirectory("store");
+        int rows = 120_000;
+        try (LsmStorage storage = new LsmStorage(1 << 26); LsmStore store = storage.open(root.resolve("store"), () -> {})) {
+            for (int row = 0; row < rows; row++) {
+                store.put(Table.ACCOUNTS, key(row), key(row));
+                if ((row + 1) % (rows / 3) == 0) store.export(root.resolve("put" + row)).join();
+            }
+            for (int row = 0; row < 12; row++) {
+                store.delete(Table.ACCOUNTS, key(row * 9_000));
+                store.export(root.resolve("deleted" + row)).join();
+            }
+            store.settle();
+            store.export(root.resolve("last")).join();
+            store.restore(root.resolve("last"));
+            for (int row = 0; row < rows; row += 1_000) {
+                assertThat(store.get(Table.ACCOUNTS, key(row)))
+                        .isEqualTo(row % 9_000 == 0 && row < 12 * 9_000 ? null : key(row));
+            }
+        }
+        Disk.deleteTree(root);
+    }
+
+    private static byte[] key(int row) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(row).array();
     }
 
     private static void closeViews(List<CompletableFuture<Void>> background, List<Runnable> closers) {
