@@ -90,8 +90,16 @@ public final class Encoder {
     }
 
     public void writeString(String value) {
-        // The JDK's copy is vectorised, and quicker than a loop over the characters that would save its array.
-        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        // Half of all text is a currency's code. For the rest, the JDK's copy is quicker than a loop.
+        if (value.length() == 3 && (value.charAt(0) | value.charAt(1) | value.charAt(2)) < 0x80) {
+            writeInt(3);
+            reserve(3);
+            bytes[size++] = (byte) value.charAt(0);
+            bytes[size++] = (byte) value.charAt(1);
+            bytes[size++] = (byte) value.charAt(2);
+        } else {
+            writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     public void writeBytes(byte[] value) {

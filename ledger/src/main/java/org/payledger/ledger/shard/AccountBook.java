@@ -22,6 +22,8 @@ import org.payledger.ledger.store.Table;
 
 /** Loads this shard's parts of accounts, and stores each at most twice per log entry, however often it was posted to. */
 final class AccountBook {
+    private record Expected(String id, byte[] key) {}
+
     final Rows<AccountRow> rows;
 
     private final Rows<AccountRow.Span> spans;
@@ -32,6 +34,8 @@ final class AccountBook {
     private final List<Account> fresh = new ArrayList<>();
     /** Those used again after it had saved them. */
     private final List<Account> reused = new ArrayList<>();
+    private final List<Expected> expected = new ArrayList<>();
+    private int nextExpected;
     private boolean debtorSaved;
 
     AccountBook(Store store, Header header, Territory territory) {
@@ -49,9 +53,27 @@ final class AccountBook {
             account.inUse = true;
             return account;
         }
-        byte[] key = RowKeys.account(id);
+        byte[] key = keyOf(id);
         AccountRow row = rows.get(key);
         return row == null ? null : keep(new Account(id, key, row, true));
+    }
+
+    /** Notes that an account will be needed soon. Returns its row's key, or null if it is already loaded. */
+    byte @Nullable [] expect(String id) {
+        if (loaded.containsKey(id)) return null;
+        expected.add(new Expected(id, RowKeys.account(id)));
+        return expected.getLast().key;
+    }
+
+    /** Accounts are nearly always needed in the order in which they were expected. */
+    @SuppressWarnings("ReferenceEquality")
+    private byte[] keyOf(String id) {
+        for (int i = nextExpected; i < expected.size(); i++) {
+            if (expected.get(i).id != id) continue;
+            nextExpected = i + 1;
+            return expected.get(i).key;
+        }
+        return RowKeys.account(id);
     }
 
     Account get(String id) {
@@ -134,6 +156,8 @@ final class AccountBook {
      */
     void saveFresh() {
         saveAll(fresh);
+        expected.clear();
+        nextExpected = 0;
     }
 
     void save() {

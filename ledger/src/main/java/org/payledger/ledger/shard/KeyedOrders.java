@@ -66,14 +66,15 @@ final class KeyedOrders {
         Claim refused = new Claim(lapsed.fingerprint(), territory.shard, lapsed.time() + 1);
         Reply.Refused expired = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
         put(key, row, refused);
-        keys.record(key, refused.time(), new KeyResult.Refused(expired.refusal()));
+        keys.results.put(RowKeys.result(refused.time(), key.digest()), new KeyResult.Refused(expired.refusal()));
         return expired;
     }
 
     Reply execute(Command.Execute command) {
         if (keys.forgotten(command.claimTime())) return new Reply.Forgotten();
         byte[] row = RowKeys.key(command.key());
-        switch (keys.result(command.key(), command.claimTime())) {
+        byte[] resultRow = RowKeys.result(command.claimTime(), command.key().digest());
+        switch (keys.results.get(resultRow)) {
             case KeyResult.Posted posted -> {
                 return new Reply.Posted(journal.read(posted.position()), true);
             }
@@ -89,10 +90,10 @@ final class KeyedOrders {
                 ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
                 : orders.execute(command, facts);
         if (reply instanceof Reply.Posted(Recorded recorded, _)) {
-            keys.record(command.key(), command.claimTime(), new KeyResult.Posted(recorded.position()));
+            keys.results.put(resultRow, new KeyResult.Posted(recorded.position()));
             if (!facts.isEmpty() && recorded.cause() instanceof Cause.Payment) early.unpark(row, facts, false);
         } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
-            keys.record(command.key(), command.claimTime(), new KeyResult.Refused(refusal));
+            keys.results.put(resultRow, new KeyResult.Refused(refusal));
         }
         return reply;
     }

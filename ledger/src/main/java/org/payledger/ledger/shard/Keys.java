@@ -11,7 +11,7 @@ import org.payledger.ledger.store.Table;
 final class Keys {
     final Rows<Claim> claims;
 
-    private final Rows<KeyResult> results;
+    final Rows<KeyResult> results;
     private final LedgerRules rules;
     private final Header header;
 
@@ -49,9 +49,5 @@ final class Keys {
     @Nullable
     KeyResult result(KeyHash key, long claimTime) {
         return results.get(RowKeys.result(claimTime, key.digest()));
-    }
-
-    void record(KeyHash key, long claimTime, KeyResult result) {
-        results.put(RowKeys.result(claimTime, key.digest()), result);
     }
 }

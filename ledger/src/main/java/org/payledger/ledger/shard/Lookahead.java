@@ -16,12 +16,14 @@ final class Lookahead {
 
     private final Store store;
     private final Header header;
+    private final AccountBook book;
     private final List<byte[]> claims = new ArrayList<>();
     private final List<byte[]> results = new ArrayList<>();
     private final List<byte[]> accounts = new ArrayList<>();
     private final List<byte[]> states = new ArrayList<>();
 
-    Lookahead(Store store, Header header) {
+    Lookahead(Store store, Header header, AccountBook book) {
+        this.book = book;
         this.header = header;
         this.store = store;
     }
@@ -53,9 +55,14 @@ final class Lookahead {
 
     private void note(@Nullable Order order) {
         if (order instanceof Order.Payment payment) {
-            accounts.add(RowKeys.account(payment.customer()));
-            accounts.add(RowKeys.account(payment.merchant()));
+            noteAccount(payment.customer());
+            noteAccount(payment.merchant());
         }
+    }
+
+    private void noteAccount(String id) {
+        byte[] key = book.expect(id);
+        if (key != null) accounts.add(key);
     }
 
     private void prefetch(Table table, List<byte[]> keys) {

@@ -86,7 +86,7 @@ public final class Shard {
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves);
         accounts = new AccountReads(territory, book, history);
         registers = new Registers(store);
-        lookahead = new Lookahead(store, header);
+        lookahead = new Lookahead(store, header, book);
     }
 
     /**

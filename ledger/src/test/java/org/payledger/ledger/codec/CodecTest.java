@@ -42,6 +42,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.Ageing;
 import org.payledger.ledger.shard.Header;
+import java.nio.charset.StandardCharsets;
 import org.payledger.ledger.shard.KeyResult;
 
 final class CodecTest {
@@ -95,6 +96,15 @@ final class CodecTest {
                         ByteBuffer.allocate(expected.length + 8).put(expected).putLong(-1).array());
                 assertThat(List.of(followed.readLong(), followed.readFixed())).containsExactly(value, -1L);
             }
+        }
+    }
+
+    @Test
+    void textOfThreeCharactersIsItsUtf8() {
+        for (String text : List.of("USD", "@_A", "usd", "U?D", "`SD", "Ué€", "€", "\0\0\0")) {
+            byte[] bytes = Codec.of(String.class).encode(text);
+            assertThat(bytes).isEqualTo(Codec.of(byte[].class).encode(text.getBytes(StandardCharsets.UTF_8)));
+            assertThat(Codec.of(String.class).decode(bytes)).isEqualTo(text);
         }
     }
 
