@@ -7,6 +7,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -42,7 +43,6 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.Ageing;
 import org.payledger.ledger.shard.Header;
-import java.nio.charset.StandardCharsets;
 import org.payledger.ledger.shard.KeyResult;
 
 final class CodecTest {

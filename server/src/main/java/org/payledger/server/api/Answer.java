@@ -7,6 +7,7 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Response;
+import tools.jackson.core.io.SerializedString;
 
 /** The answer to one write, which becomes either a response or an item of a batch's response. */
 record Answer(int status, boolean replayed, Json.Body body) {
@@ -53,6 +54,10 @@ record Answer(int status, boolean replayed, Json.Body body) {
 
     /** Gathers answers, all on the gateway's thread. */
     private static final class Batch {
+        private static final SerializedString STATUS = new SerializedString("status");
+        private static final SerializedString REPLAYED = new SerializedString("replayed");
+        private static final SerializedString BODY = new SerializedString("body");
+
         private final Answer[] answers;
         private final CompletableFuture<Answer[]> complete = new CompletableFuture<>();
         private int missing;
@@ -72,8 +77,8 @@ record Answer(int status, boolean replayed, Json.Body body) {
             return complete.thenApply(all -> Response.json(200, json -> {
                 json.writeStartObject().writeArrayPropertyStart("results");
                 for (Answer answer : all) {
-                    json.writeStartObject().writeNumberProperty("status", answer.status)
-                            .writeBooleanProperty("replayed", answer.replayed).writeName("body");
+                    json.writeStartObject().writeName(STATUS).writeNumber(answer.status).writeName(REPLAYED)
+                            .writeBoolean(answer.replayed).writeName(BODY);
                     answer.body.write(json);
                     json.writeEndObject();
                 }

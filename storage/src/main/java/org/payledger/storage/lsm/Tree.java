@@ -3,16 +3,16 @@ package org.payledger.storage.lsm;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.lsm.MergePolicy.Span;
 import org.slf4j.Logger;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /** One table's {@link Layers}, and the background work that changes them. Thread-safe; no lock is held during I/O. */
@@ -155,7 +155,8 @@ final class Tree {
         long newestMicros = inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow();
         Run output = shape.use() == Shape.Use.LOG
                 ? concatenate(inputs.reversed(), rows, newestMicros)
-                : write(new PacedCursor(new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE)).toList()), flushedRows::get), rows,
+                : write(new PacedCursor(new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE)).toList()),
+                        flushedRows::get), rows,
                         newestMicros, oldest);
         synchronized (this) {
             List<Run> runs = new ArrayList<>(List.of(layers.runs));

@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,10 +15,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.payledger.ledger.store.Table;
 import org.payledger.storage.Model;
 import org.payledger.storage.StoreView;
-import java.nio.ByteBuffer;
-import org.payledger.ledger.store.Table;
 import org.payledger.storage.files.Disk;
 
 /** Any sequence of writes, views, checkpoints, restarts and restores leaves the store equal to sorted maps. */
@@ -113,7 +113,8 @@ class LsmModelTest {
     void rowsDeletedDuringALongMergeStayDeleted() throws IOException {
         Path root = Files.createTempDirectory("store");
         int rows = 120_000;
-        try (LsmStorage storage = new LsmStorage(1 << 26); LsmStore store = storage.open(root.resolve("store"), () -> {})) {
+        try (LsmStorage storage = new LsmStorage(1 << 26);
+                LsmStore store = storage.open(root.resolve("store"), () -> {})) {
             for (int row = 0; row < rows; row++) {
                 store.put(Table.ACCOUNTS, key(row), key(row));
                 if ((row + 1) % (rows / 3) == 0) store.export(root.resolve("put" + row)).join();
