@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.channel.ChannelHandlerContext;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 final class Inbound extends Link {
     /** The other end closes an idle link first, so a link that is silent for this long has lost its other end. */
     private static final long ABANDONED_MILLIS = 2 * Outbound.IDLE_MILLIS;
+    private static final int HOLD_PERCENT = 25;
 
     private final Services services;
     private final Complaints complaints;
     private final String peer;
+    private final AtomicInteger awaited = new AtomicInteger();
     private int node;
 
     Inbound(Channel accepted, Services services, Complaints complaints) {
@@ -39,23 +42,34 @@ final class Inbound extends Link {
 
     @Override
     void received(Message message) {
-        if (message.kind() != Message.Kind.REQUEST) {
+        boolean paced = message.kind() == Message.Kind.PACED_REQUEST;
+        if (!paced && message.kind() != Message.Kind.REQUEST) {
             send(Message.PONG);
             return;
         }
         long id = message.id();
+        long arrivedNanos = lastReadNanos;
+        if (paced) awaited.incrementAndGet();
         services.handle(message.service(), node, message.payload(), new Network.Responder() {
             @Override
             public void reply(byte[] reply) {
                 if (reply.length > Network.MAX_PAYLOAD_BYTES)
                     refuse("a reply of " + reply.length + " bytes is too large");
                 else
-                    send(new Message(Message.Kind.REPLY, 0, id, reply));
+                    answer(Message.Kind.REPLY, reply);
             }
 
             @Override
             public void refuse(String why) {
-                send(new Message(Message.Kind.REFUSAL, 0, id, why.getBytes(UTF_8)));
+                answer(Message.Kind.REFUSAL, why.getBytes(UTF_8));
+            }
+
+            private void answer(Message.Kind kind, byte[] payload) {
+                if (paced) {
+                    awaited.decrementAndGet();
+                    pace.took(System.nanoTime() - arrivedNanos);
+                }
+                send(new Message(kind, 0, id, payload));
             }
         });
     }
@@ -73,6 +87,15 @@ final class Inbound extends Link {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         context.channel().config().setAutoRead(context.channel().isWritable());
     }
+
+    /** A reply waits a little for the replies that are still to come. */
+    @Override
+    long holdNanos() {
+        return awaited.get() > 0 ? pace.share(HOLD_PERCENT) : 0;
+    }
+
+    @Override
+    void written() {}
 
     @Override
     void released(int bytes) {}

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Link extends ByteToMessageDecoder {
     private static final int WRITE_BYTES = 256 << 10;
+    /** So much is worth a write of its own. */
+    private static final int PACKET_BYTES = 32 << 10;
 
     final EventLoop loop;
+    final Pace pace = new Pace();
     /** Null until the handshake is done. */
     @Nullable
     Channel channel;
@@ -28,8 +34,10 @@ abstract class Link extends ByteToMessageDecoder {
     long lastWriteNanos = lastReadNanos;
     private final Queue<Message> outbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushDue = new AtomicBoolean();
-    private final Runnable flush = this::flush;
+    private final Runnable flush = this::offer;
     private final List<Message> batch = new ArrayList<>();
+    private final AtomicInteger queuedBytes = new AtomicInteger();
+    private @Nullable Future<?> holdEnd;
     private boolean closed;
 
     Link(EventLoop loop) {
@@ -46,9 +54,25 @@ abstract class Link extends ByteToMessageDecoder {
     /** Called once, when the link is no longer of use. */
     abstract void closed(@Nullable Throwable cause);
 
+    /** How long the queued messages may wait for others to share their packet; 0 to write them now. */
+    abstract long holdNanos();
+
+    /** Called after each write. */
+    abstract void written();
+
     final void send(Message message) {
         outbox.add(message);
+        queuedBytes.addAndGet(message.size());
         if (flushDue.compareAndSet(false, true)) execute(flush);
+    }
+
+    /** Writes the queued messages, unless they are to be held. */
+    private void offer() {
+        flushDue.set(false);
+        if (outbox.isEmpty()) return;
+        long holdNanos = closed || queuedBytes.get() >= PACKET_BYTES ? 0 : holdNanos();
+        if (holdNanos <= 0) flush();
+        else if (holdEnd == null) holdEnd = loop.schedule(this::flush, holdNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Returns false if the network has been closed. */
@@ -74,7 +98,8 @@ abstract class Link extends ByteToMessageDecoder {
     }
 
     private void flush() {
-        flushDue.set(false);
+        if (holdEnd != null) holdEnd.cancel(false);
+        holdEnd = null;
         if (closed) {
             for (Message message; (message = outbox.poll()) != null;)
                 released(message.size());
@@ -83,6 +108,7 @@ abstract class Link extends ByteToMessageDecoder {
                 writeBatch(channel);
             lastWriteNanos = System.nanoTime();
             channel.flush();
+            written();
         }
     }
 
@@ -95,6 +121,7 @@ abstract class Link extends ByteToMessageDecoder {
         for (Message message : batch)
             message.writeTo(out);
         batch.clear();
+        queuedBytes.addAndGet(-size);
         int written = size;
         to.write(out).addListener(_ -> released(written));
     }
@@ -118,6 +145,7 @@ abstract class Link extends ByteToMessageDecoder {
         for (Message message; !closed && (message = Message.readFrom(in)) != null;)
             received(message);
         if (closed) in.skipBytes(in.readableBytes());
+        else if (holdEnd != null) offer();
     }
 
     @Override

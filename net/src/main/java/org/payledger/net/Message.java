@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Message(Kind kind, int service, long id, byte[] payload) {
     enum Kind {
-        REQUEST, REPLY, REFUSAL, PING, PONG
+        REQUEST, REPLY, REFUSAL, PING, PONG,
+        /** A request whose reply may be held for others to share its packet. */
+        PACED_REQUEST
     }
 
     static final int HEADER_BYTES = 22;

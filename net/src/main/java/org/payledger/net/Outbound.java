@@ -20,6 +20,7 @@ final class Outbound extends Link {
     private static final long LANE_BYTES = 2L * Network.MAX_PAYLOAD_BYTES;
     private static final long NODE_BYTES = 256L << 20;
     private static final int MAX_CALLS = 65_536;
+    private static final int HOLD_PERCENT = 50;
     static final long PING_MILLIS = 500;
     /**
      * Unanswered pings after which the link is replaced. TCP backs off during a partition, so the old connection would
@@ -30,23 +31,37 @@ final class Outbound extends Link {
     /** How long calls fail at once after the link closed, so that a dead peer is not dialled in a tight loop. */
     private static final long REDIAL_MILLIS = 25;
 
-    private record Call(CompletableFuture<byte[]> reply, Future<?> timeout) {}
+    private static final class Call {
+        final CompletableFuture<byte[]> reply;
+        final Future<?> timeout;
+        long writtenNanos;
+
+        Call(CompletableFuture<byte[]> reply, Future<?> timeout) {
+            this.reply = reply;
+            this.timeout = timeout;
+        }
+    }
 
     private final int node;
     private final Lane lane;
+    private final boolean paced;
     private final Complaints complaints;
     private final AtomicLong nodeBytes;
     private final AtomicLong laneBytes = new AtomicLong();
     private final LongObjectHashMap<Call> calls = new LongObjectHashMap<>();
     private long lastId;
+    private long writtenId;
+    /** The written calls that are unanswered. */
+    private int awaited;
     private long watchedReadNanos;
     private boolean watching;
     private int pings;
     private volatile @Nullable CallFailed failure;
     private volatile long closedNanos;
 
-    Outbound(EventLoop loop, int node, Lane lane, AtomicLong nodeBytes, Complaints complaints) {
+    Outbound(EventLoop loop, int node, Lane lane, boolean paced, AtomicLong nodeBytes, Complaints complaints) {
         super(loop);
+        this.paced = paced;
         this.node = node;
         this.lane = lane;
         this.nodeBytes = nodeBytes;
@@ -75,7 +90,7 @@ final class Outbound extends Link {
     }
 
     private void start(Service service, byte[] request, long timeoutMillis, CompletableFuture<byte[]> reply) {
-        var message = new Message(Message.Kind.REQUEST, service.ordinal(), ++lastId, request);
+        var message = new Message(paced ? Message.Kind.PACED_REQUEST : Message.Kind.REQUEST, service.ordinal(), ++lastId, request);
         var refusal = calls.size() < MAX_CALLS ? failure : queueFull();
         if (refusal != null) {
             released(message.size());
@@ -129,10 +144,30 @@ final class Outbound extends Link {
     void received(Message message) {
         Call call = calls.remove(message.id());
         if (call == null) return;
-        call.timeout().cancel(false);
-        if (message.kind() == Message.Kind.REPLY) call.reply().complete(message.payload());
+        call.timeout.cancel(false);
+        if (paced) {
+            awaited--;
+            pace.took(lastReadNanos - call.writtenNanos);
+        }
+        if (message.kind() == Message.Kind.REPLY) call.reply.complete(message.payload());
         else
-            call.reply().completeExceptionally(new CallFailed(Reason.REFUSED, new String(message.payload(), UTF_8)));
+            call.reply.completeExceptionally(new CallFailed(Reason.REFUSED, new String(message.payload(), UTF_8)));
+    }
+
+    /** Calls wait for the answers to the last write, as they would at the peer if they were sent. */
+    @Override
+    long holdNanos() {
+        return awaited > 0 ? lastWriteNanos + pace.share(HOLD_PERCENT) - System.nanoTime() : 0;
+    }
+
+    @Override
+    void written() {
+        if (!paced) return;
+        while (writtenId < lastId) {
+            Call call = calls.get(++writtenId);
+            if (call != null) call.writtenNanos = lastWriteNanos;
+        }
+        awaited = calls.size();
     }
 
     @Override
@@ -151,8 +186,8 @@ final class Outbound extends Link {
         var waiting = List.copyOf(calls.values());
         calls.clear();
         for (Call call : waiting) {
-            call.timeout().cancel(false);
-            call.reply().completeExceptionally(failed);
+            call.timeout.cancel(false);
+            call.reply.completeExceptionally(failed);
         }
     }
 
