@@ -59,15 +59,19 @@ final class Grid {
         return corner == from || corner >= nodes ? to : corner;
     }
 
-    /** Calls a node's shard service, whose replies are never empty. The lane is for a direct call. */
-    CompletableFuture<byte[]> call(int node, Lane lane, byte[] request, long timeoutMillis) {
-        Supplier<CompletableFuture<byte[]>> direct = () -> network.call(node, Service.SHARD, lane, request,
-                timeoutMillis);
+    /**
+     * Calls a node's shard service, whose replies are never empty.
+     *
+     * @param lane for a direct call
+     * @param replacement the request to send in place of one that a relay may still deliver
+     */
+    CompletableFuture<byte[]> call(int node, Lane lane, byte[] request, Supplier<byte[]> replacement, long timeoutMillis) {
         int count = nodes.getAsInt();
         int via = count < LEAST_NODES ? node : corner(network.self(), node, count);
-        if (via == node) return direct.get();
-        return relays.computeIfAbsent(via, Relay::new).carry(node, request, timeoutMillis)
-                .thenCompose(reply -> reply.length > 0 ? completedFuture(reply) : direct.get());
+        Relay relay = via == node ? null : relays.computeIfAbsent(via, Relay::new);
+        if (relay == null || relay.shunned) return network.call(node, Service.SHARD, lane, request, timeoutMillis);
+        return relay.carry(node, request, timeoutMillis).thenCompose(reply -> reply.length > 0 ? completedFuture(reply)
+                : network.call(node, Service.SHARD, lane, replacement.get(), timeoutMillis));
     }
 
     private CompletableFuture<byte[]> pass(byte[] request) {
@@ -89,7 +93,6 @@ final class Grid {
         }
 
         CompletableFuture<byte[]> carry(int to, byte[] request, long timeoutMillis) {
-            if (shunned) return completedFuture(NOTHING);
             var carried = new Carried();
             waiting.add(carried);
             send(ByteBuffer.allocate(Integer.BYTES + request.length).putInt(to).put(request).array(), timeoutMillis)

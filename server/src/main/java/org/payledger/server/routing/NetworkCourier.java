@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +21,20 @@ import org.payledger.server.host.ShardHost;
 
 /**
  * Both ends of the shard service. A frame for this node is handed over as it is. A request to another is a kind (an
- * {@link Access}, or the question whether it leads), the shard, and the frame; the answer is a status (a
+ * {@link Access}, or the question whether it leads), the shard, the frame's id, what {@link Replacements} needs, and the frame; the answer is a status (a
  * {@link Refusal}, or success) and the frame of replies.
  */
 public final class NetworkCourier implements Courier {
     private static final byte WHEN_LEADING = -1;
     private static final byte SUCCESS = -1;
-    private static final int HEADER_BYTES = 1 + Integer.BYTES + Long.BYTES;
+    private static final int HEADER_BYTES = 2 + Integer.BYTES + 2 * Long.BYTES;
     private static final long LEADING_WAIT_MILLIS = 250;
     private static final Access[] ACCESSES = Access.values();
 
     private final Network network;
     private final Grid grid;
+    private final AtomicLong copies = new AtomicLong();
+    private final Replacements replacements = new Replacements();
     private final Sweepers sweepers;
     private final IntFunction<@Nullable ShardHost> hosts;
 
@@ -53,7 +56,7 @@ public final class NetworkCourier implements Courier {
                 host.submit(access, frame, caller);
             return;
         }
-        grid.call(node, Lane.FRAMES, request((byte) access.ordinal(), shard, frame), DEADLINE_MILLIS)
+        call(node, Lane.FRAMES, (byte) access.ordinal(), shard, frame, DEADLINE_MILLIS)
                 .whenComplete((answer, failure) -> {
                     if (failure != null) {
                         boolean full = failure instanceof CallFailed call
@@ -73,7 +76,7 @@ public final class NetworkCourier implements Courier {
             ShardHost host = hosts.apply(shard);
             return host == null ? CompletableFuture.completedFuture(false) : host.whenLeading(LEADING_WAIT_MILLIS);
         }
-        return grid.call(node, Lane.CONTROL, request(WHEN_LEADING, shard, new Frame(0, new byte[0])),
+        return call(node, Lane.CONTROL, WHEN_LEADING, shard, new Frame(0, new byte[0]),
                 4 * LEADING_WAIT_MILLIS)
                 .handle((answer, failure) -> failure == null && answer[0] == SUCCESS);
     }
@@ -89,8 +92,9 @@ public final class NetworkCourier implements Courier {
     }
 
     private void answer(byte[] request, Network.Responder responder) {
-        int shard = ByteBuffer.wrap(request).getInt(1);
-        long id = ByteBuffer.wrap(request).getLong(1 + Integer.BYTES);
+        ByteBuffer header = ByteBuffer.wrap(request, 1, HEADER_BYTES - 1);
+        int shard = header.getInt();
+        long id = header.getLong();
         var caller = new Caller() {
             @Override
             public void reply(byte[] frame) {
@@ -108,14 +112,20 @@ public final class NetworkCourier implements Courier {
                 else
                     caller.refuse(Refusal.NOT_LEADER);
             });
+        } else if (!replacements.admit(id, header.getLong(), header.get() != 0)) {
+            caller.refuse(Refusal.NOT_LEADER);
         } else {
             deliver(network.self(), shard, ACCESSES[request[0]],
                     new Frame(id, Arrays.copyOfRange(request, HEADER_BYTES, request.length)), caller);
         }
     }
 
-    private static byte[] request(byte kind, int shard, Frame frame) {
-        return ByteBuffer.allocate(HEADER_BYTES + frame.size()).put(kind).putInt(shard).putLong(frame.id())
+    private CompletableFuture<byte[]> call(int node, Lane lane, byte kind, int shard, Frame frame, long timeoutMillis) {
+        return grid.call(node, lane, request(kind, shard, frame, false), () -> request(kind, shard, frame, true), timeoutMillis);
+    }
+
+    private byte[] request(byte kind, int shard, Frame frame, boolean replaces) {
+        return ByteBuffer.allocate(HEADER_BYTES + frame.size()).put(kind).putInt(shard).putLong(frame.id()).putLong(copies.incrementAndGet()).put((byte) (replaces ? 1 : 0))
                 .put(frame.calls()).array();
     }
 }

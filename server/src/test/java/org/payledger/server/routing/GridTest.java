@@ -78,7 +78,7 @@ final class GridTest {
     }
 
     private static CompletableFuture<byte[]> call(Grid from, int to) {
-        return from.call(to, Lane.FRAMES, FRAME, Courier.DEADLINE_MILLIS);
+        return from.call(to, Lane.FRAMES, FRAME, () -> FRAME, Courier.DEADLINE_MILLIS);
     }
 
     private Grid node(int self) {
