@@ -137,7 +137,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     private Outbound dial(int node, Lane lane) {
-        var link = new Outbound(loops.next(), node, lane, lane == Lane.FRAMES && directory.addressOf(MANY_NODES - 1) != null, unsentBytes, complaints);
+        var link = new Outbound(loops.next(), node, lane,
+                lane == Lane.FRAMES && directory.addressOf(MANY_NODES - 1) != null, unsentBytes, complaints);
         // Looking a name up may block, which an event loop must not.
         Thread.startVirtualThread(() -> {
             Address address = directory.addressOf(node);

@@ -90,7 +90,8 @@ final class Outbound extends Link {
     }
 
     private void start(Service service, byte[] request, long timeoutMillis, CompletableFuture<byte[]> reply) {
-        var message = new Message(paced ? Message.Kind.PACED_REQUEST : Message.Kind.REQUEST, service.ordinal(), ++lastId, request);
+        var message = new Message(paced ? Message.Kind.PACED_REQUEST : Message.Kind.REQUEST, service.ordinal(),
+                ++lastId, request);
         var refusal = calls.size() < MAX_CALLS ? failure : queueFull();
         if (refusal != null) {
             released(message.size());

@@ -92,6 +92,8 @@ final class Planner {
             List<Member> goal = goals.get(shard);
             while (goal.size() < map.replicas())
                 place(goal, leastLoaded(cell, goal));
+            // Otherwise every cell's first shard is led from the same zone.
+            if (old(shard).goal().isEmpty()) Collections.rotate(goal, -shard);
         }
         for (boolean moved = true; moved;) {
             moved = false;

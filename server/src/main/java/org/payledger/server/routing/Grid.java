@@ -65,12 +65,14 @@ final class Grid {
      * @param lane for a direct call
      * @param replacement the request to send in place of one that a relay may still deliver
      */
-    CompletableFuture<byte[]> call(int node, Lane lane, byte[] request, Supplier<byte[]> replacement, long timeoutMillis) {
+    CompletableFuture<byte[]> call(int node, Lane lane, byte[] request, Supplier<byte[]> replacement,
+            long timeoutMillis) {
         int count = nodes.getAsInt();
         int via = count < LEAST_NODES ? node : corner(network.self(), node, count);
         Relay relay = via == node ? null : relays.computeIfAbsent(via, Relay::new);
         if (relay == null || relay.shunned) return network.call(node, Service.SHARD, lane, request, timeoutMillis);
-        return relay.carry(node, request, timeoutMillis).thenCompose(reply -> reply.length > 0 ? completedFuture(reply)
+        return relay.carry(node, request, timeoutMillis).thenCompose(reply -> reply.length > 0
+                ? completedFuture(reply)
                 : network.call(node, Service.SHARD, lane, replacement.get(), timeoutMillis));
     }
 

@@ -121,11 +121,13 @@ public final class NetworkCourier implements Courier {
     }
 
     private CompletableFuture<byte[]> call(int node, Lane lane, byte kind, int shard, Frame frame, long timeoutMillis) {
-        return grid.call(node, lane, request(kind, shard, frame, false), () -> request(kind, shard, frame, true), timeoutMillis);
+        return grid.call(node, lane, request(kind, shard, frame, false), () -> request(kind, shard, frame, true),
+                timeoutMillis);
     }
 
     private byte[] request(byte kind, int shard, Frame frame, boolean replaces) {
-        return ByteBuffer.allocate(HEADER_BYTES + frame.size()).put(kind).putInt(shard).putLong(frame.id()).putLong(copies.incrementAndGet()).put((byte) (replaces ? 1 : 0))
+        return ByteBuffer.allocate(HEADER_BYTES + frame.size()).put(kind).putInt(shard).putLong(frame.id())
+                .putLong(copies.incrementAndGet()).put((byte) (replaces ? 1 : 0))
                 .put(frame.calls()).array();
     }
 }

@@ -36,6 +36,13 @@ class PlannerTest {
     }
 
     @Test
+    void leadsFromEveryZone() {
+        ClusterMap map = founded(36, 3, 12, 3);
+        assertThat(map.placements().stream().map(shard -> map.member(shard.goal().getFirst()).zone()))
+                .filteredOn("zone-0"::equals).hasSize(4);
+    }
+
+    @Test
     void twoZonesEachHoldSomeOfEveryShard() {
         ClusterMap map = founded(12, 2, 12, 3);
         assertThat(map.placements()).allMatch(shard -> zonesOf(map, shard) == 2);

@@ -32,7 +32,9 @@ public final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
         var directory = new ClusterDirectory(dir);
-        ClusterMap map = directory.found(ledger.newMap(sites.size(), sites.size()), sites, nodes.security(),
+        // Shards can be added but not removed, and each one thins every node's batches.
+        int shards = Math.max(Math.min(sites.size(), 3), sites.size() / 3);
+        ClusterMap map = directory.found(ledger.newMap(sites.size(), shards), sites, nodes.security(),
                 JvmOptions.forSites(sites), null);
         report(spec.commandLine().getOut(), directory, map, nodes.security());
         return 0;
