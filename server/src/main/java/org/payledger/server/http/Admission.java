@@ -4,9 +4,10 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps the work that one event loop has under way to what it finished in the last half second, so that what is let in
- * is answered before its caller or its gateway gives up. That adapts to the machine and to the requests with no
- * setting. A burst or a failover that is over within the same time meets no refusal. Work is measured in bytes.
+ * Keeps the work that one event loop has under way to what it finishes in half a second, so that what is let in is
+ * answered before its caller or its gateway gives up. That adapts to the machine and to the requests with no setting. A
+ * burst or a failover that is over within the same time meets no refusal. A loop that is short of processor time keeps
+ * a shorter queue, since a refusal waits behind the earlier requests on its connection. Work is measured in bytes.
  */
 final class Admission {
     private static final int SLICES = 5;
@@ -15,42 +16,37 @@ final class Admission {
     /** This much is always let in, so that the loop finds out when it could do more. */
     static final int FLOOR_BYTES = 128 << 10;
     static final int FLOOR_REQUESTS = 8;
-
-    private static final int TIGHT_MILLIS = Integer.getInteger("payledger.tight", 500);
+    /** Until it has finished this much, a loop's code is still being compiled, and its lag says nothing of its capacity. */
+    static final long WARM_BYTES = 128 << 20;
 
     private final long[] finishedIn = new long[SLICES];
     private long slice;
-    private boolean refused;
-    private long refusedNanos;
+    /** The most finished in a window lately. It fades, but slowly, so that a short queue does not feed on itself. */
+    private long best;
+    private long everFinished;
     private long bytes;
     private int requests;
     private boolean behind;
     private long behindSinceNanos;
     private long lastBehindNanos;
 
-    /** If it returns true, call {@link #finished} when the request has been answered. */
-    boolean admit(int size, boolean favoured, long nanos) {
-        if (bytes > FLOOR_BYTES && requests >= FLOOR_REQUESTS && bytes > limit(favoured, nanos)) {
-            if (!behind || nanos - lastBehindNanos > WINDOW_NANOS) behindSinceNanos = nanos;
-            behind = true;
-            lastBehindNanos = nanos;
-            if (nanos - behindSinceNanos > WINDOW_NANOS) {
-                refusedNanos = nanos;
-                refused = true;
+    /**
+     * If it returns true, call {@link #finished} when the request has been answered.
+     *
+     * @param favoured whether it may use room that is kept from other requests
+     * @param queueNanos see {@link Lag#queueNanos}
+     */
+    boolean admit(int size, boolean favoured, long queueNanos, long nanos) {
+        long counted = favoured ? bytes / 2 : bytes;
+        if (counted > FLOOR_BYTES && requests >= FLOOR_REQUESTS) {
+            long lately = finishedLately(nanos);
+            if (queueNanos < WINDOW_NANOS && everFinished > WARM_BYTES
+                    && counted > Math.max(lately, best) * queueNanos / WINDOW_NANOS)
                 return false;
-            }
+            if (counted > lately && staysBehind(nanos)) return false;
         }
         force(size);
         return true;
-    }
-
-    void tighten(long nanos) {
-        if (TIGHT_MILLIS == 500) return;
-        refused = true;
-        refusedNanos = nanos;
-        behind = true;
-        lastBehindNanos = nanos;
-        behindSinceNanos = nanos - 2 * WINDOW_NANOS;
     }
 
     /** Lets a request in whatever the load. */
@@ -62,20 +58,24 @@ final class Admission {
     void finished(int size, long nanos) {
         bytes -= size;
         requests--;
+        everFinished += size;
         advance(nanos);
         finishedIn[Math.floorMod(slice, SLICES)] += size;
     }
 
-    /** Favoured requests have room of their own, so that they are let in while others are refused. */
-    private long limit(boolean favoured, long nanos) {
-        long limit = refused && nanos - refusedNanos < 2 * WINDOW_NANOS
-                ? finishedLately(nanos) * TIGHT_MILLIS / 500
-                : finishedLately(nanos);
-        return favoured ? 2 * Math.max(limit, FLOOR_BYTES) : limit;
+    private boolean staysBehind(long nanos) {
+        if (!behind || nanos - lastBehindNanos > WINDOW_NANOS) behindSinceNanos = nanos;
+        behind = true;
+        lastBehindNanos = nanos;
+        return nanos - behindSinceNanos > WINDOW_NANOS;
     }
 
     private long finishedLately(long nanos) {
         advance(nanos);
+        return sum();
+    }
+
+    private long sum() {
         long sum = 0;
         for (long part : finishedIn)
             sum += part;
@@ -88,7 +88,9 @@ final class Admission {
             Arrays.fill(finishedIn, 0);
             slice = now;
         }
-        for (; slice < now; slice++)
+        for (; slice < now; slice++) {
+            best = Math.max(sum(), best - best / 32);
             finishedIn[Math.floorMod(slice + 1, SLICES)] = 0;
+        }
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import org.payledger.ledger.gateway.Gateway;
 
 /** What the connections of one event loop share. Only that loop changes it. */
@@ -21,7 +22,7 @@ final class Loop {
     private final Runnable sendAnswers = this::sendAnswers;
     private final Admission admission = new Admission();
     private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
-    private final Turns turns;
+    private final Lag lag;
     private final RecentKeys recentKeys;
     private boolean sendScheduled;
     private int inFlightBytes;
@@ -31,7 +32,7 @@ final class Loop {
         this.recentKeys = recentKeys;
         this.gateway = gateway;
         this.eventLoop = eventLoop;
-        turns = new Turns(eventLoop, System::nanoTime);
+        lag = new Lag(tick -> eventLoop.schedule(tick, Lag.TICK_NANOS, TimeUnit.NANOSECONDS), System::nanoTime);
         this.budgetBytes = budgetBytes;
     }
 
@@ -52,10 +53,10 @@ final class Loop {
         } else {
             exchange.keyMark = RecentKeys.mark(exchange.head.headers().get(Request.IDEMPOTENCY_KEY));
             exchange.repeats = recentKeys.contains(exchange.keyMark);
-            if (turns.overloaded()) admission.tighten(nanos);
-            if (!turns.admit(exchange.reservedBytes, exchange.repeats, nanos)
-                    || !admission.admit(exchange.reservedBytes, exchange.repeats, nanos))
+            if (!admission.admit(exchange.reservedBytes, exchange.repeats, lag.queueNanos(nanos), nanos)) {
+                lag.refused();
                 return false;
+            }
         }
         exchange.admittedBytes = exchange.reservedBytes;
         return true;

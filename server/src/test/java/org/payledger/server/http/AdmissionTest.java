@@ -50,7 +50,7 @@ class AdmissionTest {
         long wait = 0;
         for (long end = millis + duration; millis < end; millis++) {
             for (int i = 0; i < offered; i++) {
-                if (admission.admit(SIZE, false, millis * 1_000_000)) queue.add(millis);
+                if (admission.admit(SIZE, false, Admission.WINDOW_NANOS, millis * 1_000_000)) queue.add(millis);
                 else
                     refused++;
             }
