@@ -49,6 +49,7 @@ public final class HttpServer implements AutoCloseable {
     private final Authenticator authenticator;
     private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final Handshakes handshakes = new Handshakes();
     private final Channel socket;
     private final Future<?> sweeper;
 
@@ -99,13 +100,14 @@ public final class HttpServer implements AutoCloseable {
         onEachConnection(Connection::drain);
         connections.newCloseFuture().awaitUninterruptibly(DRAIN_SECONDS, TimeUnit.SECONDS);
         connections.close().awaitUninterruptibly(DRAIN_SECONDS, TimeUnit.SECONDS);
+        handshakes.close();
     }
 
     private void accept(SocketChannel channel) {
         Limits limits = listener.limits();
         Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
         Connection connection = new Connection(channel, loop, router, new Guard(authenticator), limits);
-        if (listener.tls() != null) channel.pipeline().addLast(listener.tls().newHandler(channel.alloc()));
+        if (listener.tls() != null) channel.pipeline().addLast(handshakes.newHandler(listener.tls(), channel));
         channel.pipeline().addLast(new HttpRequestDecoder(new HttpDecoderConfig()
                 .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(Limits.HEADER_BYTES)
