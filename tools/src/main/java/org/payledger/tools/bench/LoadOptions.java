@@ -3,6 +3,7 @@ package org.payledger.tools.bench;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.ExitCode;
@@ -36,7 +37,7 @@ final class LoadOptions {
     @Option(names = "--batch", paramLabel = "N", description = "The most writes in one request, up to 1000. Default: 1")
     private int batch = 1;
 
-    @Option(names = "--flash-sale", paramLabel = "N", description = "From halfway, N more payments a second to one merchant.")
+    @Option(names = "--flash-sale", paramLabel = "N", description = "From halfway through the last step, N more payments a second to one merchant.")
     private int flashRate;
 
     @Option(names = "--spread", paramLabel = "HOW", description = "Over merchants: zipf, uniform or one. Default: zipf")
@@ -97,9 +98,10 @@ final class LoadOptions {
     }
 
     List<Step> steps() {
-        return (flatOut ? List.of(Step.FLAT_OUT) : rates).stream()
-                .map(rate -> new Step(rate, flashRate, inFlight(), Duration.ofSeconds(warmUpSeconds),
-                        Duration.ofSeconds(seconds)))
+        List<Integer> offered = flatOut ? List.of(Step.FLAT_OUT) : rates;
+        return IntStream.range(0, offered.size())
+                .mapToObj(i -> new Step(offered.get(i), i == offered.size() - 1 ? flashRate : 0, inFlight(),
+                        Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(seconds)))
                 .toList();
     }
 
