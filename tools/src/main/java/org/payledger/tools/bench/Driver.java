@@ -1,6 +1,6 @@
 package org.payledger.tools.bench;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.netty.channel.EventLoop;
 import java.util.SplittableRandom;
@@ -18,6 +18,7 @@ final class Driver implements Traffic.Meter {
     private static final long GRACE_NANOS = 1_000_000_000;
     /** The most payments sent in one turn of the loop, so that answers are read in between. */
     private static final int BURST = 2000;
+    private static final long TICK_MICROS = 250;
 
     private final EventLoop loop;
     private final int loops;
@@ -47,7 +48,7 @@ final class Driver implements Traffic.Meter {
         loop.execute(() -> {
             tally = new Tally(run.measureNanos, run.endNanos);
             tally.resends = -sender.resends();
-            Future<?> ticks = loop.scheduleAtFixedRate(run::tick, 0, 1, MILLISECONDS);
+            Future<?> ticks = loop.scheduleAtFixedRate(run::tick, 0, TICK_MICROS, MICROSECONDS);
             run.done.whenComplete((_, _) -> ticks.cancel(false));
         });
         return run.done;

@@ -10,15 +10,9 @@ public final class JvmOptions {
     private static final String COMMON = """
             # Read by `payledger node`. The node sizes its threads and caches by these cores and this heap.
             # The JVM picks the collector: Serial on one core, and on more G1, which has no long pause to cause an election.
-            # Nearly everything dies young, so the young generation is small and fixed, and its pauses are short.
-            -XX:NewRatio=7
             -XX:SurvivorRatio=4
             -XX:TargetSurvivorRatio=90
             -XX:MaxTenuringThreshold=4
-            # Less inlining halves the time spent compiling, during which a new node is slow.
-            -XX:MaxInlineLevel=7
-            -XX:FreqInlineSize=120
-            -XX:InlineSmallCode=1000
             # Without these, loading and compiling classes causes full collections.
             -XX:MetaspaceSize=256m
             -XX:SweeperThreshold=60
@@ -26,6 +20,19 @@ public final class JvmOptions {
             -XX:+UseTransparentHugePages
             -XX:+ExitOnOutOfMemoryError
             -Dio.netty.leakDetection.level=disabled
+            """;
+    private static final int MANY_CORES = 8;
+    private static final String FEW = """
+            # Nearly everything dies young, so a small young generation has short pauses.
+            -XX:NewRatio=7
+            # Less inlining halves the time for which a new node is slow, and costs a tenth of its top speed.
+            -XX:MaxInlineLevel=7
+            -XX:FreqInlineSize=120
+            -XX:InlineSmallCode=1000
+            """;
+    private static final String MANY = """
+            # Many cores keep a pause short, and a large young generation makes it rare.
+            -XX:NewRatio=2
             """;
 
     private JvmOptions() {}
@@ -39,7 +46,7 @@ public final class JvmOptions {
 
     /** Half of the memory is left for filters, socket buffers and the page cache. */
     public static String forOwnMachine() {
-        return COMMON + """
+        return COMMON + FEW + """
                 -XX:InitialRAMPercentage=50
                 -XX:MaxRAMPercentage=50
                 """;
@@ -49,15 +56,16 @@ public final class JvmOptions {
     static String forSharedMachine(int nodes) {
         long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 8192);
-        return COMMON + """
+        int cores = Math.ceilDiv(CORES, nodes);
+        return COMMON + (cores < MANY_CORES ? FEW : MANY) + """
                 -XX:ActiveProcessorCount=%d
                 -Xms%dm
                 -Xmx%dm
-                """.formatted(Math.ceilDiv(CORES, nodes), heapMb, heapMb);
+                """.formatted(cores, heapMb, heapMb);
     }
 
     /** Every node leads as many shards. More would thin the batches, and fewer would leave cores idle. */
     static int shardsForSharedMachine(int nodes) {
-        return nodes * Math.clamp(CORES / (5L * nodes), 1, 4);
+        return nodes * Math.clamp(CORES / (8L * nodes), 1, 4);
     }
 }
