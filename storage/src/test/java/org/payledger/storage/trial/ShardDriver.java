@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.AccountDefinition;
@@ -23,7 +22,6 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
-import org.payledger.ledger.store.Store;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.files.Disk;
 
@@ -39,7 +37,6 @@ final class ShardDriver {
     private record Request(KeyHash key, Digest fingerprint, Order.Payment order) {}
 
     long nowMicros;
-    BiConsumer<Long, byte[]> applied = (_, _) -> {};
     private final DurableStore store;
     private final Path checkpoints;
     private final int customers;
@@ -50,14 +47,10 @@ final class ShardDriver {
     private long uncheckpointed;
 
     ShardDriver(DurableStore store, Path checkpoints, int customers) {
-        this(store, store, checkpoints, customers);
-    }
-
-    ShardDriver(DurableStore store, Store front, Path checkpoints, int customers) {
         this.store = store;
         this.checkpoints = checkpoints;
         this.customers = customers;
-        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), front);
+        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store);
         nowMicros = Math.max(1_800_000_000_000_000L, shard.status().clock());
     }
 
@@ -103,7 +96,7 @@ final class ShardDriver {
         return checkpoint;
     }
 
-    List<Reply.Posted> submit(long firstNumber, int count, boolean replayed) {
+    private List<Reply.Posted> submit(long firstNumber, int count, boolean replayed) {
         List<Request> requests = new ArrayList<>();
         List<Command> commands = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -139,10 +132,8 @@ final class ShardDriver {
         Frames.start(frame);
         commands.forEach(command -> Frames.COMMANDS.write(frame, command));
         shard.begin(nowMicros, new Stopwatch(1, nowMicros));
-        byte[] entry = Frames.finish(frame, 0);
-        Decoder in = new Decoder(shard.apply(entry, true));
+        Decoder in = new Decoder(shard.apply(Frames.finish(frame, 0), true));
         shard.end();
-        applied.accept(nowMicros, entry);
         Frames.open(in);
         List<Reply> replies = new ArrayList<>();
         while (in.hasMore())
