@@ -5,8 +5,7 @@
 The ledger's protocol had one author, and its only check was that author's simulation. A model that had written
 none of the code followed a payment from socket to disk and tried to break each line of `docs/promises.md`. Then it read
 routing, the cluster map, backup, consensus, the log and most of the store. How JRaft 1.4.1 stores votes was checked in its
-source; the rest of JRaft, Standard Webhooks, Stripe and Netty were compared from memory of their documentation only. The
-audit and the load tools were not reviewed.
+source. A [second review](#the-second-review) covered the libraries, the audit and the load tools.
 
 ## Findings
 
@@ -46,6 +45,42 @@ it cannot see: three tables of currency decimals (two lacked UYW) and three buil
 The webhook signer still exists twice, in the client and in the server. Sharing it would make the server depend on its own
 client, and would let one mistake pass on both sides.
 
+## The second review
+
+For 0.2.0, another model that had written none of the code read the audit, the load, benchmark, drill and processor tools,
+backup and the client. It then read the changes to the ledger, storage, consensus and HTTP as they landed.
+
+| Finding | Fix |
+|---|---|
+| Before API version 2025-03-31, Stripe reports the uncaptured rest of a partial capture as a refund. Someone who followed our advice to capture the same amount had that rest refunded | Such a refund counts only against a payment for the whole charge (`StripeTest`) |
+| Once a notice could stand in for a refund with a made-up id, `reconcile` still looked for a row under that id, and reported it missing | It asks the payment which refunds it lists (`CommandsTest`) |
+| `bench` counted a request that it gave up on as a wrong answer, so one run's 1,083 mismatches could never be explained | They are counted apart |
+| After a pull that changed the version, the launcher had both versions' jars on its class path | It deletes the old ones |
+| The 0.1.0 fixture was written before that release's last commits, and held no capture, reversal, dispute, refusal, early fact, debt, slot move, API key or optional setting | A second archive, written by 31e294d, holds them all (`EarlierReleasesTest`) |
+| A retried creation of an API key left a second key; requests waited 4 s on a stalled node | See [the client](client.md) |
+
+No fault was found in the audit, the drill or the processor. Wrong guesses, each dropped after reading on: that a peer link's
+backpressure fails because Netty's decoder asks for more input when it has emitted nothing (it does, but only at the end of a
+read, and the link stops reading from a later task); that a gather shared by several debits could refuse one that arrived
+after it began (it starts after them all); that joining the journal's runs would trip on uncompressed ones from 0.1.0 (there
+are none).
+
+| Relied on | Compared with | Result |
+|---|---|---|
+| Stripe | The source of stripe-java 31.1.0; Stripe's pages on currencies and on partial captures | The refund above. The signature, all 16 event types, the statuses, the list's filters and the currencies without decimals agree |
+| Standard Webhooks | The source of its Java library, 1.3.0 | The key, signed text, header and tolerance agree |
+| Netty | The source of its HTTP decoder, 4.2.21, for framing, and quotations of `ByteToMessageDecoder`. Its TLS handler was not read | Agrees |
+| Jackson | The part of its guide to version 3 on changed defaults. Its parser was not read | Agrees |
+| Prometheus | `promtool check rules` and `check metrics`, 2.42, on a running node | Both parse. It objects to the style of two of Micrometer's own names |
+| systemd | The manual pages of Debian 12 | `After=time-sync.target` waits for nothing unless a service holds that target back. The installation steps now say so |
+
+The container image is still unbuilt. Debian's buildah 1.28 stores images on the development machine, but its runtime cannot
+start a container under that machine's hybrid cgroups.
+
+Two fault tests changed, and both were checked by this reviewer. `AuditTest` now makes a key's second payment by deleting its
+claim, since an old date no longer expires one. The independent check follows a debt across a move of its home, and is
+unchanged for a home that has not moved.
+
 ## Test time
 
 `./mvnw verify` was held to two cores of a machine that was busy with other work (32 cores), once each, so wall times are
@@ -68,7 +103,7 @@ fill their waits, but was not tried: they would then starve each other's electio
 | If the clocks of a majority jump ahead by more than the retention, keys expire and a retry pays again. One bad time server can do that | Ignoring jumps by the monotonic clock fails after a suspend, and knows nothing after a restart. Limiting how fast keys expire for each tick would work, but changes what retention means, and there was no time to check it under faults. **Since fixed:** see [a key's age](key-age.md) |
 | A requested refund without the processor's id is counted again when its notice comes | Nothing tells the two apart. The docs say to pass either id. **Since fixed:** see [refund notices](refund-notices.md) |
 | A Stripe refund in another currency that comes before its payment moves its number of units | A parked fact has no currency. One that comes after is now compared first, and moves nothing. **Since fixed:** a fact carries the currency that it assumes, after its id, so no stored form changed; the shard compares it when the two meet |
-| A body is read before its API key is checked, so a few slow uploads can fill an event loop's budget for 30 s | Signed notifications have the same exposure. It needs a budget for each peer |
+| A body is read before its API key is checked, so a few slow uploads can fill an event loop's budget for 30 s | Signed notifications have the same exposure. It needs a budget for each peer. **Since fixed:** see [overload](overload.md) |
 | The janitor joins any move that lasts over a second, which doubles its copying; and it walks retired parts at 1,000 a second, so after growth an idle part may retire hours late | **Since fixed:** it waits while claims are being copied, and a long sweep speeds up (5,000 pages in about 600 s, not 5,000) |
 | A page of balances carries each account's whole span, which could pass the network's limit with 1,000 merchants on some 700 shards | A smaller `limit` works, and no test here reaches that size |
 | A leader answers a frame before the entry's last check for overdrafts | That check fails only on a bug, and waiting for it would delay every frame of an entry |
