@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
@@ -35,6 +36,7 @@ import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(240)
+@Isolated
 class BackupTest {
     private static final int CUSTOMERS = 40;
     private static final int ROUND = 20;

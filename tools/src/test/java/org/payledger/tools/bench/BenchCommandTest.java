@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewTransfer;
@@ -19,6 +20,7 @@ import org.payledger.tools.Main;
 import org.payledger.tools.cluster.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
+@Isolated
 class BenchCommandTest {
     private static final String SMALL = "--customers 200 --merchants 10 --rate 300 --seconds 2 --warm-up 0 --json";
 

@@ -7,8 +7,10 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.tools.Main;
 
+@Isolated
 class ChaosTest {
     @Test
     void everyPromiseHoldsThroughAShortRunOfFaults(@TempDir Path directory) {

@@ -12,10 +12,12 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.payledger.tools.cluster.TestCluster;
 
 /** An alert on a misspelt metric never fires, and nothing else would say so. */
 @ExtendWith(SharedCluster.class)
+@ResourceLock("the shared cluster")
 class AlertRulesTest {
     private final String rules = Files.readString(Path.of("../deploy/alerts.yml"));
 

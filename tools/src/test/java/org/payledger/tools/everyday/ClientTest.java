@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.payledger.client.Keys;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
@@ -38,6 +39,7 @@ import org.payledger.tools.cluster.TestCluster;
 
 /** The client's calls against a real node, so that its records are known to match the server's JSON. */
 @ExtendWith(SharedCluster.class)
+@ResourceLock("the shared cluster")
 class ClientTest {
     private final LedgerClient client;
     private final String customer = "c-" + UUID.randomUUID();

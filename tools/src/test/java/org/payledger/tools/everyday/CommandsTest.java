@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.client.Json;
@@ -26,6 +27,7 @@ import org.payledger.tools.cluster.TestCluster.Run;
 import tools.jackson.databind.JsonNode;
 
 @ExtendWith(SharedCluster.class)
+@ResourceLock("the shared cluster")
 record CommandsTest(TestCluster cluster) {
     private Run attempt(String line) {
         return TestCluster.command(Stream.concat(Stream.of(line.split(" ")),

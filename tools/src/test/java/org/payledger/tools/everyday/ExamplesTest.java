@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.payledger.tools.cluster.TestCluster;
 
 /** Runs each example twice, as its comment says to. It must pay once. */
 @ExtendWith(SharedCluster.class)
+@ResourceLock("the shared cluster")
 record ExamplesTest(TestCluster cluster) {
     @Test
     void java() throws Exception {

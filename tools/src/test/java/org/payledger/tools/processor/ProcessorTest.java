@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.Json;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.processor.model.Charge;
@@ -29,6 +30,7 @@ import org.payledger.tools.processor.model.Fates;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(60)
+@Isolated
 class ProcessorTest {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     private static final List<Charge> CHARGES = IntStream.range(0, 1_000)
