@@ -31,8 +31,6 @@ final class Calls {
         final ShardPort.Access access;
         final Encoder frame = new Encoder(256);
         List<CompletableFuture<Reply>> waiting = new ArrayList<>();
-        int unanswered;
-        long framesSent;
 
         Outbox(int shard, ShardPort.Access access) {
             this.shard = shard;
@@ -52,34 +50,15 @@ final class Calls {
             return reply;
         }
 
-        /** Sends, unless the port would rather have more calls gather until the shard has answered. */
-        void offer() {
-            long holdMillis = unanswered == 0 || waiting.isEmpty() ? 0 : port.holdMillis(shard);
-            if (holdMillis == 0) {
-                send();
-                return;
-            }
-            long held = framesSent;
-            port.after(holdMillis, () -> {
-                if (framesSent == held) send();
-            });
-        }
-
         void send() {
             if (waiting.isEmpty()) return;
-            unanswered++;
-            framesSent++;
             List<CompletableFuture<Reply>> sent = waiting;
             waiting = new ArrayList<>();
             port.send(shard, access, Frames.finish(frame, clock)).thenAccept(replies -> deliver(replies, sent))
                     .exceptionally(failure -> {
                         sent.forEach(reply -> reply.completeExceptionally(failure));
                         return null;
-                    }).thenRun(this::answered);
-        }
-
-        private void answered() {
-            if (--unanswered == 0 && !waiting.isEmpty()) port.soon(this::send);
+                    });
         }
     }
 
@@ -176,7 +155,7 @@ final class Calls {
     }
 
     private void flush() {
-        filled.forEach(Outbox::offer);
+        filled.forEach(Outbox::send);
         filled.clear();
     }
 

@@ -23,11 +23,6 @@ public interface ShardPort {
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
 
-    /** How long calls may wait for others to share their frame, while an earlier frame to the shard is unanswered. */
-    default long holdMillis(int shard) {
-        return 0;
-    }
-
     /** From how many active parts an account's read waits for a sweep. */
     default int wideShards() {
         return 48;

@@ -54,7 +54,6 @@ final class Simulation {
         maxSkewMicros = random.nextBoolean() ? 1000 : 2 * SECOND;
         truth = new Truth(world);
         world.wideShards = 1 + (int) (seed & 3);
-        world.holdMillis = seed % 5 == 0 ? 20 : 0;
         clients = new Clients(world);
         world.sweeper = () -> clients.nodes.getFirst().gateway;
         buyers = new Buyers(world, clients, truth, keysExpire);

@@ -33,7 +33,6 @@ public final class World {
     Runnable onCommit = () -> {};
     SlotMap map;
     int wideShards = Integer.MAX_VALUE;
-    long holdMillis;
     Supplier<Gateway> sweeper = this::newGateway;
     /** A hash of every reply and when it was sent. */
     long trace;
@@ -55,11 +54,6 @@ public final class World {
                 if (!reply.isDone()) reply.completeExceptionally(new Unavailable("timed out", false));
             }));
             return reply;
-        }
-
-        @Override
-        public long holdMillis(int shard) {
-            return holdMillis;
         }
 
         @Override

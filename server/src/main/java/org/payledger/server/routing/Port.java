@@ -1,7 +1,6 @@
 package org.payledger.server.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.Unavailable;
-import org.payledger.net.Pace;
 import org.payledger.server.host.Caller;
 import org.payledger.server.host.Frame;
 import org.payledger.server.host.ShardHost;
@@ -33,9 +31,6 @@ public final class Port implements ShardPort {
     private static final long OUTAGE_DEADLINE_NANOS = MILLISECONDS.toNanos(300);
     /** Unanswered bytes for one shard. New work gets half. */
     private static final int ROUTE_BYTES = 32 << 20;
-    /** From this many shards, the calls of one loop turn are too few to fill a frame for each. */
-    private static final int MANY_SHARDS = 8;
-    private static final int HOLD_PERCENT = 25;
 
     private final ScheduledExecutorService thread;
     private final Leaders leaders;
@@ -59,12 +54,6 @@ public final class Port implements ShardPort {
         var delivery = new Delivery(routes.computeIfAbsent(shard, Route::new), access, new Frame(++lastId, frame));
         delivery.route.add(delivery);
         return delivery.reply;
-    }
-
-    @Override
-    public long holdMillis(int shard) {
-        Route route = routes.get(shard);
-        return route == null || routes.size() < MANY_SHARDS ? 0 : NANOSECONDS.toMillis(route.pace.share(HOLD_PERCENT));
     }
 
     @Override
@@ -103,7 +92,6 @@ public final class Port implements ShardPort {
     private final class Route {
         private final int shard;
         private final SequencedSet<Delivery> waiting = new LinkedHashSet<>();
-        private final Pace pace = new Pace();
         private int bytes;
         private long answeredNanos = System.nanoTime();
         private long outageUntilNanos = answeredNanos;
@@ -193,7 +181,6 @@ public final class Port implements ShardPort {
                 public void reply(byte[] replies) {
                     soon(() -> {
                         route.answered();
-                        route.pace.took(route.answeredNanos - sinceNanos);
                         if (route.remove(Delivery.this)) reply.complete(replies);
                     });
                 }
