@@ -96,17 +96,22 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private boolean onOwnCluster(Path directory) throws IOException, InterruptedException {
+        // Ledger time never comes back from a jump of all clocks, so by default the other faults go first.
+        List<Fault> last = faults != null ? List.of() : List.of(Fault.CLOCK_JUMP_ALL);
         List<Fault> chosen = faults != null
                 ? faults
-                : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM).toList();
+                : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM && !last.contains(fault))
+                        .toList();
         Path root = directory.resolve("cluster");
         try (var bed = new Testbed(root, nodes, shards,
                 port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
             if (!defaultSettings) bed.hurry();
             bed.start(chosen);
-            boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), directory, (trial, clients) -> trial
-                    .inflict(new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff), chosen,
-                            Duration.ofSeconds(seconds)));
+            boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), directory, (trial, clients) -> {
+                var nemesis = new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff);
+                trial.inflict(nemesis, chosen, Duration.ofSeconds(seconds));
+                trial.inflict(nemesis, last, Duration.ZERO);
+            });
             if (passed) bed.discardData();
             return passed;
         }

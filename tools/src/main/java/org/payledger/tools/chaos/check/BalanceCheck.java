@@ -20,6 +20,7 @@ import org.payledger.tools.chaos.history.Views.Account;
 record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
     void neverOverdrawn() {
         for (String account : books.accounts()) {
+            if (!Books.owner(account).equals(account)) neverOverpaid(account);
             if (Books.mayBeNegative(account)) continue;
             long creditLimit = outcomes.creditLimit(account);
             for (List<Step> steps : books.steps(account)) {
@@ -30,6 +31,12 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
                 }
             }
         }
+    }
+
+    private void neverOverpaid(String debt) {
+        books.steps(debt).stream().flatMap(List::stream).forEach(step -> findings.expect(NO_OVERDRAFT,
+                books.asOf(debt, step.commit().transaction().time(), Step::balance) <= 0,
+                () -> "more was repaid than " + debt + " held: " + step));
     }
 
     private void debit(String account, long creditLimit, List<Step> steps, Step step) {

@@ -12,7 +12,7 @@ public final class Checker {
     public static void check(History history, Findings findings) {
         var outcomes = new Outcomes(history.exchanges(), findings);
         if (history.feed().isEmpty()) return;
-        var payments = new Payments(history.exchanges(), outcomes);
+        var payments = new Payments(history.exchanges(), outcomes, new RefundNames(history, outcomes));
         var journal = new Journal(history.feed(), outcomes, payments, findings);
         var books = new Books(journal, outcomes);
         var endings = new EndingCheck(journal, outcomes, findings);

@@ -102,7 +102,7 @@ final class Journal {
         if (outcome == null) return new Commit(transaction, null, Window.ANY_TIME);
         // A refund's entries depend on the payment's earlier facts, so the payment check covers them.
         if (outcome.operation() instanceof Refund refund) {
-            once("refund " + refund.refund() + " of " + refund.payment(), transaction);
+            once("refund " + payments.names().of(refund) + " of " + refund.payment(), transaction);
         } else {
             findings.expect(DURABLE,
                     Amounts.byAccount(transaction.entries()).equals(effect(transaction.id(), outcome.operation())),
@@ -142,6 +142,8 @@ final class Journal {
         Window sent = payment == null ? null : payment.facts().get(transaction.fact());
         findings.expect(ONCE, sent != null, () -> "no client sent the fact in " + transaction);
         if (payment == null || sent == null) return new Commit(transaction, null, Window.ANY_TIME);
+        Window standIn = payments.names().arrivalOf(transaction);
+        if (standIn != null) return new Commit(transaction, null, standIn);
         // An early fact is acknowledged before its payment is, and takes effect only with it.
         return new Commit(transaction, null, new Window(sent.start(), Math.max(sent.end(), payment.made().end())));
     }

@@ -22,6 +22,7 @@ import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views.Part;
 import org.payledger.tools.chaos.history.Views.Payment;
 import org.payledger.tools.chaos.history.Window;
 
@@ -68,8 +69,8 @@ final class PaymentCheck {
                 () -> "expected " + change + " for " + terms + ": " + commit);
     }
 
-    private static @Nullable Fact factOf(Commit commit) {
-        return commit.cause() instanceof Refund refund ? Payments.factOf(refund) : commit.transaction().fact();
+    private @Nullable Fact factOf(Commit commit) {
+        return commit.cause() instanceof Refund refund ? payments.factOf(refund) : commit.transaction().fact();
     }
 
     void notification(Exchange exchange, Notify notify) {
@@ -110,7 +111,7 @@ final class PaymentCheck {
             return;
         }
         Payment shown = exchange.reply().as(Payment.class);
-        PaymentState state = PaymentState.of(shown);
+        PaymentState state = PaymentState.of(shown, payments.names());
         Terms terms = payment.terms();
         findings.expect(FRESH_READS, state.covers(payment.stateFrom(fact -> fact.before(window)))
                 && payment.stateFrom(fact -> !window.before(fact)).covers(state), () -> exchange + " for " + payment);
@@ -118,6 +119,13 @@ final class PaymentCheck {
                 && Amounts.byAccount(shown.entries()).equals(state.money(terms))
                 && shown.amountRefunded() == state.refunded(terms) && shown.amountDisputed() == state.disputed(terms),
                 () -> "expected " + state.money(terms) + " for " + terms + ": " + exchange);
+        for (Part refund : shown.refunds()) {
+            String name = payments.names().of(shown.id(), refund.id());
+            if (name.equals(refund.id())) continue;
+            findings.expect(FACTS, shown.refunds().stream().noneMatch(other -> other.id().equals(name))
+                    && !payments.names().noticed(shown.id(), name).before(window),
+                    () -> refund + " should be listed once, as " + name + ": " + exchange);
+        }
         lookUps.computeIfAbsent(payment.id(), _ -> new ArrayList<>(1)).add(exchange);
     }
 
@@ -125,7 +133,8 @@ final class PaymentCheck {
     void neverWentBack() {
         for (List<Exchange> reads : lookUps.values()) {
             if (reads.size() == 1) continue;
-            List<PaymentState> states = reads.stream().map(read -> PaymentState.of(read.reply().as(Payment.class)))
+            List<PaymentState> states = reads.stream()
+                    .map(read -> PaymentState.of(read.reply().as(Payment.class), payments.names()))
                     .toList();
             for (int i = 0; i < reads.size(); i++) {
                 for (int j = 0; j < reads.size(); j++) {

@@ -24,10 +24,13 @@ final class PaymentState {
     private final Map<String, Part> refunds = new HashMap<>();
     private final Map<String, Part> disputes = new HashMap<>();
 
-    static PaymentState of(Payment shown) {
+    static PaymentState of(Payment shown, RefundNames names) {
         var state = new PaymentState();
         state.status = shown.status();
-        shown.refunds().forEach(part -> state.refunds.put(part.id(), part));
+        for (Part part : shown.refunds()) {
+            String name = names.of(shown.id(), part.id());
+            state.refunds.put(name, new Part(name, part.amount(), part.status()));
+        }
         shown.disputes().forEach(part -> state.disputes.put(part.id(), part));
         return state;
     }

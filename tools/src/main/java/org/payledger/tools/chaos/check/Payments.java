@@ -32,9 +32,11 @@ final class Payments {
 
     private final Map<String, Known> byId = new HashMap<>();
     private final Outcomes outcomes;
+    private final RefundNames names;
 
-    Payments(Collection<Exchange> exchanges, Outcomes outcomes) {
+    Payments(Collection<Exchange> exchanges, Outcomes outcomes, RefundNames names) {
         this.outcomes = outcomes;
+        this.names = names;
         outcomes.byTransaction().forEach((id, outcome) -> {
             Terms terms = terms(outcome);
             if (terms != null) byId.put(id, new Known(id, terms, outcome.window(), new HashMap<>(2)));
@@ -49,8 +51,12 @@ final class Payments {
         }
     }
 
-    static Fact factOf(Refund refund) {
-        return Fact.ofRefund("succeeded", refund.refund(), refund.amount());
+    Fact factOf(Refund refund) {
+        return Fact.ofRefund("succeeded", names.of(refund), refund.amount());
+    }
+
+    RefundNames names() {
+        return names;
     }
 
     Collection<Known> all() {

@@ -82,7 +82,8 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
         if (code.equals("refund_exists")) {
             return payment.facts().entrySet().stream()
                     .anyMatch(
-                            fact -> refund.refund().equals(fact.getKey().refund()) && !window.before(fact.getValue()));
+                            fact -> refund.refund() != null && refund.refund().equals(fact.getKey().refund())
+                                    && !window.before(fact.getValue()));
         }
         // The least was refundable if every fact that takes money had arrived, and none that gives it back but the certain.
         PaymentState worst = payment.stateFrom(fact -> fact.before(window));

@@ -45,12 +45,14 @@ public enum Fault {
     /** A node is added and then drained, and another is killed while replicas move each way. */
     ADD_NODE,
     /** Clients are cut off for 30 s, and then retry everything at once. Not among the defaults. */
-    RETRY_STORM;
+    RETRY_STORM,
+    /** Every clock jumps past the keys' retention and back, around a kill. Ledger time stays ahead for good. */
+    CLOCK_JUMP_ALL;
 
     boolean needsMachine() {
         return switch (this) {
             case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP,
-                    ADD_SHARDS_CLOCK_AHEAD ->
+                    ADD_SHARDS_CLOCK_AHEAD, CLOCK_JUMP_ALL ->
                 true;
             default -> false;
         };

@@ -67,6 +67,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case ADD_SHARDS_CLOCK_AHEAD -> growWithClockAhead(victim);
             case ADD_NODE -> addAndDrain(victim);
             case RETRY_STORM -> storm();
+            case CLOCK_JUMP_ALL -> jumpAllClocks(victim);
         };
         return new Done(
                 List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault)
@@ -193,6 +194,17 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             bed.machine(victim).set(CLOCK_OFFSET_SECONDS, 0);
         }
         return "";
+    }
+
+    private String jumpAllClocks(int victim) throws IOException, InterruptedException {
+        for (int node : bed.nodes())
+            bed.machine(node).set(CLOCK_OFFSET_SECONDS, YEAR_SECONDS);
+        linger();
+        String detail = restart(List.of(victim), () -> "");
+        Thread.sleep(TEMPTATION);
+        for (int node : bed.nodes())
+            bed.machine(node).set(CLOCK_OFFSET_SECONDS, 0);
+        return "killed" + detail;
     }
 
     private String crashDuring(int victim, String... command)

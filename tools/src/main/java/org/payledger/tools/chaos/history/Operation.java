@@ -29,7 +29,8 @@ public sealed interface Operation {
 
     record Reverse(String key, String transaction) implements Keyed {}
 
-    record Refund(String key, String payment, String refund, long amount) implements Keyed {}
+    /** Without the processor's id for the refund, the ledger makes one up. */
+    record Refund(String key, String payment, @Nullable String refund, long amount) implements Keyed {}
 
     record PlaceHold(String key, String customer, String merchant, long amount, String currency,
             long expiresInSeconds) implements Keyed {}

@@ -41,6 +41,7 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 this::racingPayouts, this::reversedTransfer, this::multiLeg, this::racingRefunds, this::hold,
                 this::reusedKey, this::newAccount, this::batch, this::wrongAccounts, this::read, this::read);
         stories.get(random.nextInt(stories.size())).run();
+        if (random.nextInt(stories.size()) == 0) unnamedRefunds();
     }
 
     /** Facts come in any order, repeat and contradict each other, often after the merchant was paid out. */
@@ -103,13 +104,32 @@ record Races(Caller caller, Population people, RandomGenerator random) {
     private void racingRefunds() {
         Pay pay = payment();
         whenApplied(pay, id -> times(2, 3, () -> soon(() -> {
-            var refund = new Refund(newId(random), id, "own" + random.nextInt(4), 1 + random.nextLong(pay.amount()));
+            String name = "own" + random.nextInt(4);
+            var refund = new Refund(newId(random), id, name, 1 + random.nextLong(pay.amount()));
             whenApplied(refund, _ -> {
-                Fact notice = Fact.ofRefund(random.nextInt(4) == 0 ? "failed" : "succeeded", refund.refund(),
-                        refund.amount());
+                Fact notice = Fact.ofRefund(random.nextInt(4) == 0 ? "failed" : "succeeded", name, refund.amount());
                 caller.send(new Notify(newId(random), id, null, notice), _ -> caller.send(new ReadPayment(id)));
             });
         })));
+    }
+
+    /** Refunds without an id, whose notices bear the processor's and race them or their duplicates. Amounts differ. */
+    private void unnamedRefunds() {
+        Pay pay = payment();
+        whenApplied(pay,
+                id -> random.longs(random.nextInt(1, 4), 1, 2 + pay.amount() / 2).distinct().forEach(amount -> {
+                    Runnable notices = () -> times(1, 2, () -> soon(() -> {
+                        Fact fact = Fact.ofRefund(random.nextInt(4) == 0 ? "failed" : "succeeded", "of" + amount,
+                                amount);
+                        caller.send(new Notify(newId(random), id, null, fact), _ -> caller.send(new ReadPayment(id)));
+                    }));
+                    boolean racing = random.nextBoolean();
+                    if (racing) notices.run();
+                    whenApplied(new Refund(newId(random), id, null, amount), _ -> {
+                        caller.send(new ReadPayment(id));
+                        if (!racing) notices.run();
+                    });
+                }));
     }
 
     private void hold() {

@@ -96,8 +96,10 @@ record Requests(WebhookSigner signer) {
                     .put("amount", transfer.amount()).put("currency", transfer.currency());
             case MultiLeg multi -> body.putPOJO("legs", multi.legs());
             case Reverse reverse -> body.put("transaction", reverse.transaction());
-            case Refund refund ->
-                body.put("payment", refund.payment()).put("refund", refund.refund()).put("amount", refund.amount());
+            case Refund refund -> {
+                if (refund.refund() != null) body.put("refund", refund.refund());
+                yield body.put("payment", refund.payment()).put("amount", refund.amount());
+            }
             case PlaceHold hold -> body.put("customer", hold.customer()).put("merchant", hold.merchant())
                     .put("amount", hold.amount()).put("currency", hold.currency())
                     .put("expires_in", hold.expiresInSeconds());

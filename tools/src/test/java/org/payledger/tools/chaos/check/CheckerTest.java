@@ -159,6 +159,27 @@ class CheckerTest {
     }
 
     @Test
+    void onlyALaterNoticeStandsInForARefundWithoutAnId() {
+        String money = "ann 100, shop -90, fees:USD -10";
+        holds(paidOut(unnamedRefund(new Story()), "k3", 1).ask(NOTICE, accepted(200)).postFact(REFUND, "ann 0")
+                .ask(LOOK_UP, payment(true)));
+        breaks(FACTS, unnamedRefund(new Story()).ask(NOTICE, accepted(200)).postFact(REFUND, money));
+        holds(unnamedRefund(refunded(new Story())));
+        breaks(FRESH_READS, unnamedRefund(refunded(new Story())).ask(LOOK_UP, payment(true)));
+    }
+
+    private static Story unnamedRefund(Story story) {
+        return story.ask(new Operation.Refund("k2", "pay_1", null, 100), shown(201, new Views.Created("made", "ref_1")))
+                .post(0, "ref_1", "refund", entries("ann 100, shop -90, fees:USD -10"));
+    }
+
+    @Test
+    void aDebtMustNotBeOverpaid() {
+        breaks(NO_OVERDRAFT, new Story().post(0, "txn_8", "shortfall", entries("owed:shop -5, shop 5")).post(1, "txn_9",
+                "repayment", entries("shop -6, owed:shop 6")));
+    }
+
+    @Test
     void aLookUpMustShowAcknowledgedFactsAndNeverGoBack() {
         holds(refunded(new Story().ask(LOOK_UP, payment(false))).ask(LOOK_UP, payment(true)));
         breaks(FRESH_READS, refunded(new Story()).ask(LOOK_UP, payment(false)));
