@@ -47,7 +47,9 @@ final class Balancers {
             passes = 0;
             periodNanos = 0;
         } else {
-            periodNanos = Math.max(periodNanos, now - checkedNanos);
+            // The longest recent gap, which wears off as time passes.
+            long gap = now - checkedNanos;
+            periodNanos = Math.max(gap, periodNanos - gap);
         }
         checkedNanos = now;
         if (healthy) passes = Math.min(passes + 1, CHECKS);

@@ -36,7 +36,7 @@ import org.payledger.tools.cli.HttpClients;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
-    private static final long STOP_SECONDS = 20;
+    private static final long STOP_SECONDS = 40;
     private static final int MAX_NODES = 200;
 
     private final ClusterDirectory directory;
