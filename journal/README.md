@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |
 | [Coming back](coming-back.md) | A disk that has forgotten rejoins as a new member |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
+| [Restarting a node](restarting.md) | Clients once it has caught up, and leadership once its code is compiled |
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
 | [Placement](placement.md) | Small fixed cells across zones |
 | [Storage engine](storage-engine.md) | Purpose-built, in place of RocksDB |

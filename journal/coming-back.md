@@ -83,4 +83,6 @@ help during the copy.
 `ComingBackTest` runs six mishaps through the scenario above, and checks that nobody is elected until B returns.
 It fails when the witness is ignored (the old copy), when an unproven disk is trusted (the old copy and the lost file,
 after a reboot), and when votes below the floor are granted.
+Fifteen shards were added to a real cluster while one founder was killed, rebooted or emptied within 150 ms of the first
+record. Growth finished each time.
 `RandomFaultsTest` mixes the faults on real threads and disks, with 3 and 5 replicas; 100 seeds of 12 faults each passed.

@@ -54,5 +54,45 @@ An entry of 16 KB costs only a quarter more than one of 2 KB, so what remains is
 policy. Direct I/O saved a further 20-50 µs of CPU for each fsync in the loop above. We left it, since the JDK offers it
 only through an unsupported option that some file systems refuse.
 
+## A second look at what an entry costs
+
+We expected waste in Java around the library, and perhaps a case for a Raft of our own. A profile of three one-core nodes
+under the standard mix showed neither. As shares of all their CPU, a third of which was still the JIT compiler:
+
+| | share |
+|---|---|
+| The log's threads: `fdatasync` 5.7%, `pwrite` 1.3%, being woken 0.9% | 10.1% |
+| The peers' event loop, which also carries payments: half is the kernel | 13.1% |
+| The applier, apart from the ledger's own work: half is being woken | 2.2% |
+| The library's appending thread | 2.0% |
+| Timers, heartbeats and supervision | about 3% |
+
+A replacement would pay for the same fsyncs and packets, so it could save about a tenth. Three changes were made instead:
+
+- Followers learn of commits only by heartbeats or after 48 KiB, so their appliers are woken less.
+- The proposer's thread appends and sends. This reaches a private method of the library, in `Shortcut`.
+- Log files are zeroed in the background. Before, all replicas grew their files at the same entry, so no majority hid it.
+  Its effect was not measured apart.
+
+CPU for an entry over three replicas, in µs, by `ReplicationBench` with three groups: median and range of eight
+alternating runs on five cores of a busy machine.
+
+| entry | before (d5f094d) | after (4a907c2) |
+|---|---|---|
+| 2 KB | 613 (458-720) | 572 (446-764) |
+| 16 KB | 795 (720-1,125) | 707 (551-1,087) |
+| 256 KB | 3,173 (2,289-3,361) | 2,758 (2,121-3,689) |
+
+The ranges overlap, so the gain is about a tenth at best. The first pairs of runs had suggested a third. `Shortcut` alone
+was cheaper in 11 of 14 pairs. On three one-core nodes at 2,000 payments/s, wake-ups of the appending and applying threads
+fell from 4.9 to 2.7 an entry. CPU changed by less than the noise, and p99 was 4-17 ms higher, at about 80 ms, in each of
+three pairs. Those nodes made 1,200-1,600 entries a second, so fewer entries remain the larger lever.
+
+| also considered | why not |
+|---|---|
+| `O_DSYNC` in place of `fdatasync` | No difference in a loop of 4 or 16 KB writes: 42-53 µs of CPU either way |
+| Sending to the second follower only in batches | Saves up to a third, but a majority could no longer hide one follower's pause. Reasoned |
+| No heartbeats while entries flow | About a tenth of the messages, and a mistake in telling them from a read's round would serve stale reads |
+
 A new member copied a 2 GiB checkpoint in 5.8 s in the same benchmark (`-Dbench.checkpointMb=2048`, one run). Larger ones
 were not tried.
