@@ -12,9 +12,9 @@ import java.util.function.LongSupplier;
  */
 final class Lag {
     static final long TICK_NANOS = MILLISECONDS.toNanos(10);
-    static final long SHORTEST_QUEUE_NANOS = MILLISECONDS.toNanos(Integer.getInteger("payledger.tight", 100));
+    static final long SHORTEST_QUEUE_NANOS = MILLISECONDS.toNanos(50);
     /** A loop is overloaded once every tick has been this late, for so long that it is no burst and no pause. */
-    private static final long VERY_LATE_NANOS = MILLISECONDS.toNanos(Integer.getInteger("payledger.long", 60));
+    private static final long VERY_LATE_NANOS = MILLISECONDS.toNanos(60);
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
     private static final long REVIEW_NANOS = MILLISECONDS.toNanos(200);
 
@@ -85,7 +85,7 @@ final class Lag {
      * what holds it back; and if it refuses little, a longer one might take everything.
      */
     private void review(long now) {
-        boolean pressed = lateNanos > (now - reviewedNanos) / Integer.getInteger("payledger.late", 4)
+        boolean pressed = lateNanos > (now - reviewedNanos) / 2
                 && refused > asked / 4;
         queueNanos = Math.clamp(pressed ? queueNanos / 2 : queueNanos * 3 / 2, SHORTEST_QUEUE_NANOS,
                 Admission.WINDOW_NANOS);
