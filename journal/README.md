@@ -23,7 +23,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Batching](batching.md) | Busy loops poll at intervals, and a busy log rests between entries |
 | [Garbage collector](collector.md) | The parallel collector |
 | [HTTP](http.md) | Netty and streaming JSON |
-| [Overload](overload.md) | Admit what was finished in the last half second |
+| [Overload](overload.md) | Admit half a second of work, or 50 ms while the event loop lags |
+| [Backlog](backlog.md) | Contended debits share gathers, stop when abandoned, and borrow without proof |
 | [Large clusters](large-clusters.md) | A grid of relays, and shared sweeps |
 | [Healing](healing.md) | Overlapping windows of the processor's event list |
 | [Settlement](settlement.md) | Matching reports in bounded memory |

@@ -75,9 +75,9 @@ recovered.
 | Slot moves were sized by their total time, so on a slow machine they shrank to one slot each. Adding shards for 10,000 accounts took from 5 s to over 2 minutes | `add-shard` | 62b44ff |
 | After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | 013a52c |
 | The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | b4f434e |
-| Starved of CPU, a cluster took over 90 s to clear its backlog after the faults | The final check, below | Open |
+| Starved of CPU, a cluster took over 90 s to clear its backlog after the faults | The final check, below | 9e42448; see [backlog](backlog.md) |
 | A new shard stays without a leader if its second member reboots while it is added | The final check, below | Open |
-| Under overload, refusals reach clients late | `chaos overload` | Open; see [testing](../docs/testing.md) |
+| Under overload, refusals reach clients late | `chaos overload` | 8b2c973; see [overload](overload.md) |
 
 ## What the check missed, and wrong guesses
 
@@ -112,11 +112,7 @@ met only the one-machine `power-loss` faults.
 | Seed 1266811552, five nodes and seven shards | Held |
 | The contract probes, the 400 days, five replicas, and backup with restore | Held |
 
-The failure is not fully explained, and the second run does not cancel it. The starved cluster was still answering about
-1,000 requests a second from a long backlog, but in its last minute most attempts at keyed refunds timed out. The suspect
-is that debits which contend for one split account have no queue: each gathers rights for up to 30 rounds, and goes on
-after its caller has left. A burst of 1,000 refunds against a merchant with too little, tried to isolate that, was
-decided in 0.7 s, so contention alone does not reproduce it.
+The second run does not cancel the failure. Its two causes are in [backlog](backlog.md).
 
 **The failed seed again, at e16adc3, beside a full build.** It stalled in `add-shard`, for another reason. The new shard had
 its founder and was adding a second member when that node was killed. It came back behind its peer, so it would not vote,

@@ -29,7 +29,7 @@ Three things differ from the design that we started with:
   log, with no timers or outbox to replicate, and a coordinator's crash is just a lost message.
 - **Built-in accounts join spans like any other.** They were to be "open on every shard". That needs an agreed list of
   shards, which growth makes wrong. Joining costs one round for each shard and currency, once.
-- **The home does not queue an account's requests.** Racing debits each gather for themselves.
+- **The home does not queue an account's requests.** Racing debits share each gateway's gathers.
 
 ## Wrong guesses
 
@@ -50,4 +50,4 @@ Three things differ from the design that we started with:
   repayment between a gather's two reads loosened its bound. Leaving them out gave 1.5-2.1 s (e16adc3), passed 40,000 seeds and a
   fault run, and was wrong: if the home moves during a gather, the new home's repayment is in the debits while the old home's
   count of repayments is stale, so the bound is too low and a refusal false. A review showed that with a scripted race, and the
-  change was reverted. The failure's cause is open.
+  change was reverted. The true causes, and a sound form of that bound, are in [backlog](backlog.md).

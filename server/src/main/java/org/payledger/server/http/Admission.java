@@ -18,6 +18,9 @@ final class Admission {
     static final int FLOOR_REQUESTS = 8;
     /** Until it has finished this much, a loop's code is still being compiled, and its lag says nothing of its capacity. */
     static final long WARM_BYTES = 128 << 20;
+    /** Its first requests are slower still, but only for a second or two. */
+    private static final long COLD_BYTES = 4 << 20;
+    private static final long COLD_PATIENCE_NANOS = 4 * WINDOW_NANOS;
 
     private final long[] finishedIn = new long[SLICES];
     private long slice;
@@ -67,7 +70,7 @@ final class Admission {
         if (!behind || nanos - lastBehindNanos > WINDOW_NANOS) behindSinceNanos = nanos;
         behind = true;
         lastBehindNanos = nanos;
-        return nanos - behindSinceNanos > WINDOW_NANOS;
+        return nanos - behindSinceNanos > (everFinished < COLD_BYTES ? COLD_PATIENCE_NANOS : WINDOW_NANOS);
     }
 
     private long finishedLately(long nanos) {

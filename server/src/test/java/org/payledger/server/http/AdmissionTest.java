@@ -14,6 +14,7 @@ class AdmissionTest {
 
     private final Admission admission = new Admission();
     private final ArrayDeque<Long> queue = new ArrayDeque<>();
+    private long queueNanos = Admission.WINDOW_NANOS;
     private long millis = -5_000;
 
     @Test
@@ -44,13 +45,36 @@ class AdmissionTest {
         assertThat(run(1_000, CAPACITY / 2, CAPACITY).refused()).isZero();
     }
 
+    @Test
+    void aShortQueueBoundsWaitsAndLeavesRoomForRepeatedKeys() {
+        run(Math.toIntExact(Admission.WARM_BYTES / SIZE / CAPACITY), CAPACITY, CAPACITY);
+        queueNanos = Lag.SHORTEST_QUEUE_NANOS;
+        Phase overloaded = run(5_000, 3 * CAPACITY, CAPACITY);
+        assertThat(overloaded.served()).isEqualTo(5_000 * CAPACITY);
+        assertThat(overloaded.lastWaitMillis()).isLessThanOrEqualTo(50);
+        assertThat(run(1, 3 * CAPACITY, 0).refused()).isPositive();
+        assertThat(admission.admit(SIZE, false, queueNanos, millis * 1_000_000)).isFalse();
+        assertThat(admission.admit(SIZE, true, queueNanos, millis * 1_000_000)).isTrue();
+    }
+
+    @Test
+    void refusesNothingWhileTheFirstRequestsLoadTheCode() {
+        assertThat(run(1_500, CAPACITY / 4, 1).refused() + run(1_000, CAPACITY / 4, CAPACITY).refused()).isZero();
+    }
+
+    @Test
+    void aColdLoopKeepsTheLongQueueThoughItLags() {
+        queueNanos = Lag.SHORTEST_QUEUE_NANOS;
+        assertThat(run(400, 2 * CAPACITY, CAPACITY).refused()).isZero();
+    }
+
     private Phase run(int duration, int offered, int capacity) {
         int served = 0;
         int refused = 0;
         long wait = 0;
         for (long end = millis + duration; millis < end; millis++) {
             for (int i = 0; i < offered; i++) {
-                if (admission.admit(SIZE, false, Admission.WINDOW_NANOS, millis * 1_000_000)) queue.add(millis);
+                if (admission.admit(SIZE, false, queueNanos, millis * 1_000_000)) queue.add(millis);
                 else
                     refused++;
             }

@@ -49,12 +49,8 @@ class HttpServerTest {
                 .get("/names/{id}/text", Permission.PUBLIC, request -> text(request.parameter()).now())
                 .get("/write", Permission.WRITE, _ -> text("done").now())
                 .post("/upload", Permission.WRITE, _ -> text("done").now())
-                .get("/wait", Permission.PUBLIC, request -> {
-                    requests.add(request);
-                    CompletableFuture<Response> answer = new CompletableFuture<>();
-                    waiting.add(answer);
-                    return answer;
-                });
+                .get("/wait", Permission.PUBLIC, this::hold)
+                .get("/keyed", Permission.READ, this::hold);
         Map<String, Permission> keys = Map.of("reader", Permission.READ, "admin", Permission.ADMIN);
         HttpServer server = new HttpServer(
                 new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
@@ -62,6 +58,13 @@ class HttpServerTest {
                 routes, new MemoryLedger(1)::gateway, key -> keys.getOrDefault(key, Permission.PUBLIC), registry);
         servers.add(server);
         return server;
+    }
+
+    private CompletableFuture<Response> hold(Request request) {
+        requests.add(request);
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        waiting.add(answer);
+        return answer;
     }
 
     private Wire connect(HttpServer server) {
@@ -222,6 +225,20 @@ class HttpServerTest {
         while (request.eventLoop().submit(request::wanted).sync().getNow()) {
             Thread.sleep(1);
         }
+    }
+
+    @Test
+    void knowsAKeyThatItHasWorkedOnButNotOneThatAShardRefused() throws InterruptedException {
+        Wire wire = connect();
+        String request = "GET /keyed HTTP/1.1\r\nAuthorization: Bearer reader\r\nIdempotency-Key: k\r\n\r\n";
+        List<Boolean> repeats = new ArrayList<>();
+        for (boolean overloaded : List.of(true, false, false)) {
+            wire.send(request);
+            repeats.add(requests.take().repeats());
+            waiting.take().completeExceptionally(new Unavailable("not now", overloaded));
+            wire.read();
+        }
+        assertThat(repeats).containsExactly(false, false, true);
     }
 
     @Test
