@@ -13,8 +13,8 @@ final class PacedCursor implements Cursor {
     private static final int REST_PER_WORK = 24;
     /** A turn that waited for the disk or the processor has rested already. */
     private static final long MAX_REST_NANOS = 20_000_000;
-    /** So a merge ends before half as many rows as it holds have arrived. */
-    private static final int ROWS_PER_ARRIVAL = 2;
+    /** Its inputs cost each look-up a filter until it ends, so under heavy writes it must end soon. */
+    private static final int ROWS_PER_ARRIVAL = 8;
 
     private final Cursor source;
     private final LongSupplier arrived;
