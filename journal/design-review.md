@@ -74,6 +74,10 @@ are none).
 | Prometheus | `promtool check rules` and `check metrics`, 2.42, on a running node | Both parse. It objects to the style of two of Micrometer's own names |
 | systemd | The manual pages of Debian 12 | `After=time-sync.target` waits for nothing unless a service holds that target back. The installation steps now say so |
 
+Beyond the fixtures, three 0.1.0 nodes with TLS took the standard mix and were killed. One node of each release refused the
+other, naming both versions. All three then opened under 0.2.0 (25b33f6), exported the same balances and entries, took more
+load and passed `verify`. Afterwards 0.1.0 refused their data, naming its format.
+
 The container image is still unbuilt. Debian's buildah 1.28 stores images on the development machine, but its runtime cannot
 start a container under that machine's hybrid cgroups.
 
