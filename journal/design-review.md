@@ -81,9 +81,10 @@ load and passed `verify`. Afterwards 0.1.0 refused their data, naming its format
 The container image is still unbuilt. Debian's buildah 1.28 stores images on the development machine, but its runtime cannot
 start a container under that machine's hybrid cgroups.
 
-Two fault tests changed, and both were checked by this reviewer. `AuditTest` now makes a key's second payment by deleting its
-claim, since an old date no longer expires one. The independent check follows a debt across a move of its home, and is
-unchanged for a home that has not moved.
+Two fault tests changed. `AuditTest` now makes a key's second payment by deleting its
+claim, since an old date no longer expires one. The independent check follows a debt across a move of its home, and is meant to be
+unchanged for a home that has not moved. This reviewer passed that change; another then saw that an overpaid debt could now
+slip through.
 
 ## Test time
 
