@@ -22,7 +22,7 @@ record Shape(String name, Use use, boolean expires) {
         /** Keys that start with a time, so that a run's range of keys does a filter's work. */
         TIMED(4096, 0, 16, 32L << 20),
         /** Mostly recent keys, so only the small, young runs have filters. */
-        RECENT(2048, 10, 10, 1L << 30),
+        RECENT(2048, 10, 6, 1L << 30),
         /** Written once and read by range. */
         RANGES(4096, 0, 6, 1L << 30),
         /** Rows that are read and rewritten, or deleted. */
