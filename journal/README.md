@@ -19,6 +19,8 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
 | [Placement](placement.md) | Small fixed cells across zones |
 | [Storage engine](storage-engine.md) | Purpose-built, in place of RocksDB |
+| [Commands or outcomes](replicating-outcomes.md) | Commands; outcomes would save a seventh of the CPU at most |
+| [A payment's cost](payment-cost.md) | Many small cuts, and no second path for payments |
 | [The baseline](baseline.md) | The first version's figures, which later ones are measured against |
 | [Batching](batching.md) | Busy loops poll at intervals, and a busy log rests between entries |
 | [Garbage collector](collector.md) | The parallel collector |

@@ -29,6 +29,12 @@ one run each, 8,000 payments a round). Six such shards hold 1 million or 60 mill
 Only the leader does this. It looks for faults in the posting code, which is deterministic, so three replicas would find
 the same thing at three times the price. Damage to one replica is the scrub's job.
 
+At 450,000 payments/s the audit was 9% of the server, and its tallies were most of what the collector copied. So an interval now
+keeps one weighted sum, as the scrub does: replaced rows, plus entries, less the rows at its end. Tallies are made only when that is
+not zero, to name the account (e135c74). Followers stopped decoding entries, and check only their chain (073e148): equal chains mean
+that they hold the records that the leader summed. Together these took the audit to 5%. Comparing each write with the row that it
+replaced would be cheaper still, but would never look at what the store holds afterwards. It was not built.
+
 ## Everything, in bounded memory
 
 A map of 60 million sums does not fit a 4 GiB node, and walking each account's entries reads the journal at random. So a

@@ -49,13 +49,6 @@ of reach.
   25,000/s fell by more than a few percent only once they gathered too.
 - I expected one hot spot in the ledger's code. After the store, none of our methods is above 6% of CPU or allocation.
 
-## Not built: replicating outcomes
-
-Applying commands is 41% of the server's CPU on batched payments, a third of it on each replica. Followers that only
-wrote rows would still pay for the writes, so I estimate a saving of under a fifth. A leader would have to execute
-before its entry commits and undo that on losing the lead, and entries would be larger. That is an estimate from the
-profile, not a measurement.
-
 ## Where the time is now
 
 At 100,000 payments/s of the mix, the client loops take 9 of the server's 16 cores, about 30 µs a request, of which

@@ -19,8 +19,17 @@ RocksDB was timed over 1 million payments and ours over 4 million, which favours
 write batches, no multi-gets, no row cache. It also had no expiry, because its TTL follows the wall clock and not the
 ledger's.
 
-The third option, sorting in Java and ingesting SST files, was not built here. An earlier trial gave 5.7 µs for its writes
-alone. It needs the same memtables and background sorting as our engine, and still pays RocksDB's price for every read.
+The third option is to sort in Java and ingest SST files into RocksDB. It needs the same memtables and sorting as our engine, so it
+could replace only the writing, merging and reading of runs. A probe of those, outside this repository: 3 million claims in twelve
+files, with 26-bit filters and no compression, three runs on a busy machine.
+
+| for each claim | RocksDB 8.8, ingesting | ours, from a profile |
+|---|---|---|
+| Writing it, sorted, to a file with its filter | 0.24-0.26 µs | about 0.15 µs |
+| Finding that a new key is absent | 0.9-1.1 µs | about 0.2 µs |
+
+Writing is close. But each payment looks for two absent keys, and our whole store takes 1.6-1.9 µs a payment to write, flush and
+merge all of its rows. Ingestion has nothing left to win, and was not built further.
 
 ## What made the difference
 
@@ -39,7 +48,7 @@ samples on the shard's thread. The store now takes about 4.2 µs (1.9 on that th
 payments on a busy machine). **The goal of 2 µs is missed.** Most of what is left is compression, merging and the writes.
 
 **Thirty daily buckets seemed free.** With a month loaded, probing 35 filters took 2 µs for each new key, and p50 for a batch
-rose from 1.0 to 1.7 ms. Huge pages for the filters saved a third of that, but need a native call or an environment variable.
+rose from 1.0 to 1.7 ms. Huge pages for the filters saved a third of that, so the launcher sets glibc's variable for them.
 Eight buckets cut the filters to 17 or fewer, and keep expired keys for up to four days instead of one. (The month in docs/storage.md was loaded
 with daily buckets, and the engine then merged them.) A filter that summarises several buckets would give both, and is not built.
 
@@ -50,6 +59,27 @@ prefixes, and sorts only that.
 **Keeping the last flushed memtable seemed enough of a row cache.** With a million customers on six shards, account reads from
 files were 13% of server CPU. The cache is now rebuilt from the flush and the cache before, in the background. One pair of runs
 on a busy machine: 115,000 to 129,000 payments/s with 170,000 accounts, and 102,000 to 122,000 with 330,000.
+
+## Merging beside payments
+
+With a month loaded, new payments took 17% more CPU than on an empty ledger in one window and three times as much in another. The
+bad windows each held a merge of the payment states, over 100 million rows, whose thread took half of the node's only core.
+
+| option | outcome |
+|---|---|
+| Stop merging states at 64 MB | Late refunds widen every run's range, so an old payment's look-up would read hundreds of files. Not built. |
+| A fixed share of the core | Falls behind at some rate of writes, whatever the share. Not built. |
+| **Rest, unless new rows would outrun the merge** | In that merge's window, merging fell from 9.0 to 2.0 µs a payment (one profile each). |
+
+A resting merge lasts minutes, so newer runs are merged beside it. The price is more runs meanwhile, at about 0.04 µs a filter for
+each new key. We first let a merge write only two rows for each new one. A saturated shard then kept about 30 runs of claims, and
+its median batch took 1.8 ms against 1.0-1.3; it is now eight. The journal's runs never overlap, so their blocks are now copied and not compressed again.
+
+**The first comparisons were of cores, not ledgers.** One pair differed by 93% with almost the same profile, since one core's
+neighbour was busy. The two ledgers now share one core and run at the same time.
+
+**We sized nodes for 195 million keys and found 1,200 were needed**, because keys last up to 36 days and not 30. Nothing had to
+change: under a real cap the same node held 280 million.
 
 ## Compressing accounts
 
