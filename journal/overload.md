@@ -51,7 +51,7 @@ elections in two of the six runs, with the 500 ms and the 25 ms queue.
 
 ## What it still misses
 
-No design keeps 80% of the peak. If a refusal costs a share r of a payment, answering everything at three times the peak leaves
+No design reliably keeps 80% of the peak. If a refusal costs a share r of a payment, answering everything at three times the peak leaves
 (1 - 3r) / (1 - r) of it, so r must be under 9%. In a profile, reading and answering a request took about 5 µs and a payment about
 50 µs. Netty's parser and the write to the socket are most of that. The rest of the loss is probably smaller batches, and code that
 is compiled again when refusals begin: throughput is often lowest in the first eight seconds. A parser of our own for refusals was
