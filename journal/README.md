@@ -23,7 +23,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A payment's cost](payment-cost.md) | Many small cuts, and no second path for payments |
 | [The baseline](baseline.md) | The first version's figures, which later ones are measured against |
 | [Batching](batching.md) | Busy loops poll at intervals, and a busy log rests between entries |
-| [Garbage collector](collector.md) | The parallel collector |
+| [Garbage collector and compiler](collector.md) | G1, or Serial on one core; less inlining on small nodes |
 | [HTTP](http.md) | Netty and streaming JSON |
 | [Overload](overload.md) | Admit half a second of work, or 50 ms while the event loop lags |
 | [Backlog](backlog.md) | Contended debits share gathers, stop when abandoned, and borrow without proof |

@@ -1,4 +1,4 @@
-# The garbage collector
+# The garbage collector and the compiler
 
 ## Problem
 
@@ -28,8 +28,64 @@ On the purpose-built store, with 11 cores a node and batched payments flat out, 
 
 ZGC had the best tail on the standard mix at 25,000/s (p99 18 ms against G1's 62, one run each, on a noisy host).
 
+So 0.1.0 used the parallel collector. Those runs were too short to reach a full collection.
+
+### The full collection
+
+One node took batched payments flat out for 30 s, with objects promoted after one collection to fill the old generation
+sooner.
+
+| | accounts | live after it | pause |
+|---|---|---|---|
+| 8 GB heap, 8 threads | 4 million | 2.3 GB | 206 ms |
+| 2 GB heap, 1 thread | 3 million | 0.9 GB | 281-510 ms |
+
+Either is long enough for an election, and promoting later only makes it rarer.
+
+### The concurrent collectors again
+
+Three nodes with six shards on a quiet 32-core machine, and the reduced inlining described below. One run each, of 5-9 s a
+step.
+
+| collector | pauses: median, longest | flat out | CPU a payment there | mix at 100,000/s: p50 | at 25,000/s: p99 |
+|---|---|---|---|---|---|
+| G1 | 16, 43 ms | 517,000/s | 40 µs | 56 ms | 27 ms |
+| Generational Shenandoah | under 1, 7 ms | 454,000/s | 50 µs | 298 ms | 18 ms |
+| ZGC | not logged | 520,000/s | 41 µs | 81 ms | 47 ms |
+
+With three shards, G1 and Shenandoah gave a p99 of 12.0 and 10.6 ms at 25,000/s, and a p50 of 19 and 236 ms at 100,000/s.
+Near a machine's limit, a tenth more CPU costs more latency than the pauses do.
+
+On one core, single nodes ran side by side on a busy machine. Flat out, Parallel took 95,000 payments/s, G1 87,000 and
+Shenandoah 66,000. G1 alone fell behind on the mix at 9,000/s, with a tenth of the core refining cards. In another round
+Serial took 83,000 against Parallel's 101,000, but its generator's cores were slower by more than that. A full collection of
+0.5 GB took Serial 151 ms and Parallel 188.
+
 ## Choice
 
-Parallel. Nearly everything dies within a request, so its pauses are short (a median of 4 ms on 8 cores, 9-15 ms on one),
-and it has no concurrent threads to compete with a busy node. These runs were too short to reach a full collection, which is
-its risk.
+Name no collector (891c50a). The JVM then takes G1, which has no full collections, or Serial on one core, which has no CPU to
+spare for G1. **A one-core node therefore still stops for 0.15-0.5 s now and then**, and its shards may elect other leaders.
+
+## Compiling
+
+The optimising compiler needs about 20 core-seconds for a node, and until it is done the node runs profiling code at a
+fraction of its speed. Three nodes and their load on nine cores, one run each:
+
+| option | optimising compiler's CPU | otherwise |
+|---|---|---|
+| Default | 20 s | At 8,000 payments/s from the start, the median was over 100 ms for 7 s |
+| An ahead-of-time cache from a training run | 19 s | That lasted 3 s |
+| `MaxInlineLevel=8`, `InlineSmallCode=1000` | 14 s | |
+| `MaxInlineLevel=7`, `FreqInlineSize=120`, `InlineSmallCode=1000` (one core) | 9 s, against 18 | On 32 cores, 517,000/s flat out against 628,000, and 178 µs a payment of the mix against 171 |
+| No speculation on untaken branches | 23 s | Slower throughout |
+| The quick compiler alone | none | 1.7 times the user CPU, for ever |
+
+Nodes get the reduced inlining, unless `payledger up` can give each eight cores. The cache is not used: it fits one JDK and one
+build, so it cannot be shipped, and it would be stale at an upgrade, which is when every node restarts.
+
+## Wrong guesses
+
+- I took the first young pauses, of 30-260 ms, for copying. Three quarters of that was the first touch of memory, which is very
+  slow in a virtual machine that returns free pages to its host. `-XX:+AlwaysPreTouch` cures it. It is not the default, since it
+  delays each start by seconds there, and exhausts a machine that was given several nodes' default heaps.
+- I expected ZGC to win on many cores, twice.

@@ -18,7 +18,24 @@ fewer system calls. Each loop turn ends with one write for each connection, what
 | Writing a batch item | 0.74 µs | 0.63 µs |
 | Writing a single answer | 0.91 µs, 2,524 B allocated | 0.59 µs, 1,436 B |
 
-Native epoll and io_uring were not tried.
+## Transports
+
+With thousands of connections, a request costs its loop about 30 µs, half of it in the kernel. The profile is flat, and its
+highest points are the first touches of each connection's state, in the kernel and in Netty: cache misses. So a request costs
+more when more are in flight, and a node near its limit is slow to recover from a pause.
+
+Netty's native transports (12f3351, removed in e8fefb6) save system calls, which are not the cost. Three single nodes ran the
+mix at 10,000 payments/s side by side on a busy machine, once. Their generators all used NIO, and show how fast each one's
+cores were.
+
+| server's transport | server CPU a payment | its generator's | ratio |
+|---|---|---|---|
+| NIO | 94 µs | 74 µs | 1.27 |
+| epoll | 81 µs | 66 µs | 1.23 |
+| io_uring, without gathering or buffer rings | 84 µs | 64 µs | 1.31 |
+
+In the generator, NIO took 70 µs a payment, epoll 69, io_uring 82, and NIO with the pooled allocator 75. NIO stays, as it needs
+no native library.
 
 ## Choices
 

@@ -14,19 +14,20 @@ bench() {
 }
 batched=(--payments-alone --batch 1000)
 rows=("$@")
-((${#rows[@]})) || rows=(mix flash batched flat uniform one tagged kill)
+((${#rows[@]})) || rows=(mix pipelined batched flat uniform one tagged kill)
 
 for row in "${rows[@]}"; do
   echo "# $row"
   case $row in
-    mix) bench --rate "${RATES:-40000,60000,80000,100000}" --warm-up 6 --seconds 12 ;;
-    flash) bench --rate 25000 --flash-sale 6000 --warm-up 10 --seconds 16 ;;
-    batched) bench "${batched[@]}" --rate 150000,250000 --warm-up 5 --seconds 10 ;;
-    flat) bench "${batched[@]}" --flat-out --warm-up 4 --seconds 15 ;;
-    uniform | one) bench "${batched[@]}" --flat-out --spread "$row" --warm-up 4 --seconds 8 ;;
-    tagged) bench "${batched[@]}" --flat-out --tagged --warm-up 4 --seconds 8 ;;
+    # The first step compiles the code, and the flash sale falls in the last.
+    mix) bench --rate "${RATES:-50000,70000,80000,90000,100000,25000}" --flash-sale 6000 --warm-up 3 --seconds 20 ;;
+    pipelined) bench --pipeline 16 --rate 100000,130000 --warm-up 3 --seconds 12 ;;
+    batched) bench "${batched[@]}" --rate 150000,250000,350000 --warm-up 2 --seconds 15 ;;
+    flat) bench "${batched[@]}" --flat-out --warm-up 3 --seconds 20 ;;
+    uniform | one) bench "${batched[@]}" --flat-out --spread "$row" --warm-up 2 --seconds 8 ;;
+    tagged) bench "${batched[@]}" --flat-out --tagged --warm-up 2 --seconds 8 ;;
     kill)
-      bench --rate 25000 --warm-up 8 --seconds 8 2>&1 | while read -r line; do
+      bench --rate 25000 --warm-up 5 --seconds 8 2>&1 | while read -r line; do
         if [[ $line == "4 s "* ]]; then kill -9 "$(cat "$dir/node-0/pid")"; fi
         echo "$line"
       done
