@@ -4,7 +4,7 @@
 set -euo pipefail
 
 dir=$PWD/.payledger-performance
-./payledger up --dir "$dir" --port "${PORT:-7400}" >"$dir.log" 2>&1 &
+./payledger up --dir "$dir" --port "${PORT:-7400}" ${SHARDS:+--shards "$SHARDS"} >"$dir.log" 2>&1 &
 up=$!
 trap 'kill $up; wait $up || true; rm -rf "$dir" "$dir.log"' EXIT
 until grep -q ^ready "$dir.log"; do kill -0 $up && sleep 0.2; done
@@ -20,8 +20,8 @@ for row in "${rows[@]}"; do
   echo "# $row"
   case $row in
     # The first step compiles the code, and the flash sale falls in the last.
-    mix) bench --rate "${RATES:-50000,70000,80000,90000,100000,25000}" --flash-sale 6000 --warm-up 3 --seconds 20 ;;
-    pipelined) bench --pipeline 16 --rate 100000,130000 --warm-up 3 --seconds 12 ;;
+    mix) bench --rate "${RATES:-50000,80000,90000,100000,25000}" --flash-sale 6000 --warm-up 3 --seconds 20 ;;
+    pipelined) bench --pipeline 16 --rate 100000,120000 --warm-up 3 --seconds 12 ;;
     batched) bench "${batched[@]}" --rate 150000,250000,350000 --warm-up 2 --seconds 15 ;;
     flat) bench "${batched[@]}" --flat-out --warm-up 3 --seconds 20 ;;
     uniform | one) bench "${batched[@]}" --flat-out --spread "$row" --warm-up 2 --seconds 8 ;;

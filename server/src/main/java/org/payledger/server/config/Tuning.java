@@ -29,7 +29,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
 
     /** Fewer loops make larger batches, and the shards need cores too. */
     public int httpLoops() {
-        return requireNonNullElse(httpThreads, Math.max(1, CORES / 2));
+        return requireNonNullElse(httpThreads, Math.ceilDiv(CORES, 2));
     }
 
     public int peerLoops() {
@@ -38,7 +38,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
 
     /** How long a busy node lets work gather into batches. A small machine gains more from it than it loses. */
     public Duration gather() {
-        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, Math.max(1000, 3000 / CORES)));
+        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, Math.max(2000, 3000 / CORES)));
     }
 
     /** A payment crosses the network a dozen times, so each crossing gets less. */

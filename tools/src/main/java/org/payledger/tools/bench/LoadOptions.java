@@ -58,8 +58,8 @@ final class LoadOptions {
     @Option(names = "--in-flight", paramLabel = "N", description = "The most payments outstanding. Default: 100000; flat out, 48 batches or 2000.")
     private @Nullable Integer inFlight;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Default: one for every three cores.")
-    private int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
+    @Option(names = "--threads", paramLabel = "N", description = "Default: two for every five cores.")
+    private int threads = Math.ceilDiv(2 * Runtime.getRuntime().availableProcessors(), 5);
 
     @Option(names = "--connections", paramLabel = "N", description = "The most in all, shared evenly by the nodes. Default: 12288")
     private int connections = 12_288;

@@ -12,7 +12,6 @@ public final class JvmOptions {
             # The JVM picks the collector: Serial on one core, and on more G1, which has no long pause to cause an election.
             -XX:SurvivorRatio=4
             -XX:TargetSurvivorRatio=90
-            -XX:MaxTenuringThreshold=4
             # Without these, loading and compiling classes causes full collections.
             -XX:MetaspaceSize=256m
             -XX:SweeperThreshold=60
@@ -25,6 +24,7 @@ public final class JvmOptions {
     private static final String FEW = """
             # Nearly everything dies young, so a small young generation has short pauses.
             -XX:NewRatio=7
+            -XX:MaxTenuringThreshold=4
             # Less inlining halves the time for which a new node is slow, and costs a tenth of its top speed.
             -XX:MaxInlineLevel=7
             -XX:FreqInlineSize=120
@@ -33,6 +33,7 @@ public final class JvmOptions {
     private static final String MANY = """
             # Many cores keep a pause short, and a large young generation makes it rare.
             -XX:NewRatio=2
+            -XX:MaxTenuringThreshold=1
             """;
 
     private JvmOptions() {}
