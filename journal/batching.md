@@ -34,23 +34,57 @@ The host took more time from the first two runs than from the last two, which ov
 Batched payments flat out gave 382,000/s on 6 shards and 436,000/s on 9 (with twice as many in flight), one run each.
 Three shards were not run flat out.
 
+So 0.1.0 gathered for 3 ms, and `up` made six shards on 32 cores.
+
+### Where a payment waits
+
+Timers at each stage of one node, in the mix at 28,000/s with three shards and 1 ms of gathering. A payment takes two steps.
+
+| stage | p50 ms | p99 ms |
+|---|---|---|
+| A step: from the gateway to the shard's reply | 2.4 | 4.5 |
+| of which, waiting for the next entry | 0.6 | 1.9 |
+| of which, committing it (one fsync: 0.4 and 1.4) | 1.2 | 2.3 |
+| of which, applying it | 0.3 | 0.8 |
+| The reply waits for its loop | 0.1 | 0.8 |
+| The request, in the node | 4.7 | 8.1 |
+| The request, from its due time in the generator | 5.3 | 9.9 |
+
+At 100,000/s a step's median is 4.4 ms, and the tail is mostly outside these timers: in sockets that a busy loop has yet to
+read, and in the generator. A merchant's first payment on a shard takes four steps. With 40,000 merchants those are over 1% of
+a run's first few million payments, so they set the p99 of a short one.
+
+### The interval again
+
+With G1 and three shards. Each cell is the p99 in ms of **one step of 9 s**, and each row changed more than the interval.
+
+| interval | also | 80,000/s | 90,000/s | 100,000/s | 25,000/s and a flash sale | CPU at 100,000/s |
+|---|---|---|---|---|---|---|
+| 0.5 ms | 4 loops | 163 | 190 | 391 | 10.0 | 169 µs |
+| 0.5 ms | 5 loops, early promotion, 5,000 connections | 163 | 204 | 188 | 10.4 | 169 µs |
+| 1 ms | 5 loops, a busy host | 85 | 86 | 253 | 10.8 | 167 µs |
+| 1 ms | 6 loops, 14 generator threads | 54 | 61 | 72 | 9.9 | 166 µs |
+| 2 ms | 5 loops, early promotion | 40 | 44 | 78 | 12.1 | 153 µs |
+
+Six shards against three, at 1 ms: p99 at 25,000/s was 16-27 ms against 12. Flat out, six took 609,000-645,000 batched
+payments/s and three 504,000-527,000, where the shards' threads are the limit and a third of the machine is idle.
+
 ## Choice
 
-Gather for 3 ms, and a quarter of that between peers; 6 ms on one core, which is reasoned and not measured. An idle
-node never waits. `gather_micros: 0` gives the first design. Six shards on 32 cores: three suit the mix a little better,
-but would leave batched payments with three leaders' threads.
+Gather for 2 ms, and a quarter of that between peers; 3 ms on one core, where that halved the median of 6 ms. An idle node never
+waits, and `gather_micros: 0` gives the first design. `up` makes three shards on 32 cores, since the mix is the main job.
 
-The price is latency under load: the median at 25,000/s rose from about 6 ms to 9-10 ms, which puts a p99 of 10 ms out
-of reach.
+Not built: an interval that follows the node's spare CPU. By the table it would take 2 ms off the p99 at 25,000/s, which would
+leave that at the 10 ms goal and not safely within it.
 
 ## Wrong guesses
 
 - I expected thin frames and entries to be the cost, and left the peer loops alone to spare consensus the delay. CPU at
   25,000/s fell by more than a few percent only once they gathered too.
+- I expected a shorter wait to shorten the tail at every rate. Near the machine's limit it lengthens it fourfold.
 - I expected one hot spot in the ledger's code. After the store, none of our methods is above 6% of CPU or allocation.
 
 ## Where the time is now
 
-At 100,000 payments/s of the mix, the client loops take 9 of the server's 16 cores, about 30 µs a request, of which
-some 40% is the kernel's loopback TCP. The generator takes 8 more. With 8 requests pipelined on each connection, one run
-held that rate at p99 60 ms.
+At 100,000 payments/s of the mix, the client loops take 9-10 of the server's 15-16 cores, half of it in the kernel's loopback
+TCP, and the generator takes 8.5 more. See [the HTTP layer](http.md#transports).

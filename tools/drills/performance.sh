@@ -21,8 +21,8 @@ for row in "${rows[@]}"; do
   case $row in
     # The first step compiles the code, and the flash sale falls in the last.
     mix) bench --rate "${RATES:-50000,80000,90000,100000,25000}" --flash-sale 6000 --warm-up 3 --seconds 20 ;;
-    pipelined) bench --pipeline 16 --rate 100000,120000 --warm-up 3 --seconds 12 ;;
-    batched) bench "${batched[@]}" --rate 150000,250000,350000 --warm-up 2 --seconds 15 ;;
+    pipelined) bench --pipeline 16 --rate 100000,120000 --warm-up 2 --seconds 10 ;;
+    batched) bench "${batched[@]}" --rate 150000,250000 --warm-up 2 --seconds 18 ;;
     flat) bench "${batched[@]}" --flat-out --warm-up 3 --seconds 20 ;;
     uniform | one) bench "${batched[@]}" --flat-out --spread "$row" --warm-up 2 --seconds 8 ;;
     tagged) bench "${batched[@]}" --flat-out --tagged --warm-up 2 --seconds 8 ;;
