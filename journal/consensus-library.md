@@ -40,6 +40,7 @@ Each trap has a test, in `LibraryTrapsTest` unless another is named. The first t
 | A leader that steps down between one member and two never stands again. Its check of the old group of one dates its last contact `Long.MAX_VALUE` | It is told to stand once, which resets the date (`ComingBackTest`) |
 | A pre-vote is refused to a candidate that the voter's log does not name, though a new member is a voter before it has any log | We grant it, if the candidate is not behind and no leader is known (the same test) |
 | The delay before a heartbeat is the difference of two readings of the date, so a clock set back between them silences the leader. Found by reading | Its delays are capped (`TimerFactoryTest`) |
+| If an append is rejected while an install is on its way, it drops the install but goes on waiting for it. The follower then gets only heartbeats until the leader changes. Found by [`chaos`](independent-check.md) | After 4 s without an offer to a follower that needs a checkpoint, its heartbeats are reported as failed or rejected, which starts the install again |
 | It trusts the lengths in an append. Fuzzing found a request that was never answered | They are checked first (`RandomFaultsTest`) |
 
 ## Failover

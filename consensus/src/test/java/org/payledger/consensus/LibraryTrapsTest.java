@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.Switchboard.Letter;
 import org.payledger.consensus.jraft.Messages;
 import org.payledger.consensus.log.Device;
 import org.payledger.consensus.log.Log;
@@ -116,6 +118,37 @@ class LibraryTrapsTest {
             group.start(2);
             group.awaitAgreement();
             assertThat(lostOne).isTrue();
+        }
+    }
+
+    @Test
+    void aRejectionThatComesDuringAnInstallDoesNotStrandTheFollower() throws IOException {
+        try (Group group = Group.started(root, 3)) {
+            int first = group.leader();
+            int behind = group.followersOf(first).getFirst();
+            group.kill(behind);
+            group.write(3);
+            // A new leader guesses that the follower has everything, so its probes and heartbeats are rejected.
+            group.kill(first);
+            group.start(first);
+            group.write(1);
+            Predicate<Letter> probe = letter -> Messages.isProbe(letter.service(), letter.request());
+            Predicate<Letter> heartbeat = letter -> Messages.isHeartbeat(letter.service(), letter.request());
+            Predicate<Letter> install = letter -> Messages.isInstall(letter.service(), letter.request());
+            group.network.hold(letter -> letter.from() == behind && letter.isReply());
+            group.start(behind);
+            group.await("two rejections", () -> group.network.holds(probe) && group.network.holds(heartbeat));
+            for (int i = 0; i < 3; i++) {
+                group.write(1);
+                group.followersOf(behind).forEach(group::checkpoint);
+            }
+            group.network.release(heartbeat);
+            group.await("an install", () -> group.network.holds(install));
+            group.network.hold(_ -> false);
+            group.network.release(probe);
+            group.network.release(_ -> true);
+            group.write(1);
+            group.awaitAgreement();
         }
     }
 

@@ -1,12 +1,16 @@
 package org.payledger.consensus;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
@@ -23,12 +27,31 @@ final class Switchboard implements AutoCloseable {
         boolean loses(Letter letter);
     }
 
+    private record Held(Letter letter, Runnable arrival) {}
+
     private final Map<Integer, Port> ports = new ConcurrentHashMap<>();
     private final ExecutorService wire = Executors.newSingleThreadExecutor();
+    private final Queue<Held> held = new ConcurrentLinkedQueue<>();
     private volatile Loss loss = _ -> false;
+    private volatile Predicate<Letter> holding = _ -> false;
 
     void lose(Loss chosen) {
         loss = chosen;
+    }
+
+    /** Keeps the chosen messages back until they are {@linkplain #release released}. */
+    void hold(Predicate<Letter> chosen) {
+        holding = chosen;
+    }
+
+    boolean holds(Predicate<Letter> chosen) {
+        return held.stream().anyMatch(one -> chosen.test(one.letter()));
+    }
+
+    void release(Predicate<Letter> chosen) {
+        for (Held one : List.copyOf(held)) {
+            if (chosen.test(one.letter()) && held.remove(one)) wire.execute(one.arrival());
+        }
     }
 
     void isolate(int node) {
@@ -57,7 +80,10 @@ final class Switchboard implements AutoCloseable {
 
     private void carry(Letter letter, Port sender, Runnable arrival) {
         try {
-            if (sender.equals(ports.get(sender.node)) && !loss.loses(letter)) wire.execute(arrival);
+            if (!sender.equals(ports.get(sender.node)) || loss.loses(letter)) return;
+            if (holding.test(letter)) held.add(new Held(letter, arrival));
+            else
+                wire.execute(arrival);
         } catch (RejectedExecutionException _) {
             // The test is over.
         }

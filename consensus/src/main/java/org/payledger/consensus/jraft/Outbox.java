@@ -36,6 +36,7 @@ final class Outbox implements RpcClient {
 
     private final EngineParts parts;
     private final Patience patience;
+    private final Prod prod = new Prod(DATA_TIMEOUT_MILLIS + 1_000);
     private volatile long canvassedAtNanos = System.nanoTime();
     private volatile boolean closed;
 
@@ -104,6 +105,7 @@ final class Outbox implements RpcClient {
     }
 
     private void poll(int node, InstallSnapshotRequest request, CompletableFuture<Message> result) {
+        prod.offered(node);
         call(node, Lane.CONTROL, request, DATA_TIMEOUT_MILLIS).whenComplete((reply, failure) -> {
             if (failure != null) {
                 result.completeExceptionally(failure);
@@ -121,7 +123,7 @@ final class Outbox implements RpcClient {
         return parts.network().call(node, Service.RAFT, lane, Wire.request(parts.group(), request), timeoutMillis)
                 .thenApply(reply -> {
                     try {
-                        return Wire.parseReply(reply);
+                        return prod.reply(node, request, Wire.parseReply(reply));
                     } catch (InvalidProtocolBufferException e) {
                         throw new CompletionException(e);
                     }

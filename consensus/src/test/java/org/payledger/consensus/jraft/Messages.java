@@ -20,6 +20,15 @@ public final class Messages {
                 && append.getEntriesCount() > 0;
     }
 
+    public static boolean isHeartbeat(Service service, byte[] request) {
+        return parse(service, request) instanceof RpcRequests.AppendEntriesRequest append && !append.hasData();
+    }
+
+    public static boolean isProbe(Service service, byte[] request) {
+        return parse(service, request) instanceof RpcRequests.AppendEntriesRequest append && append.hasData()
+                && append.getEntriesCount() == 0;
+    }
+
     public static boolean isVote(Service service, byte[] request) {
         return parse(service, request) instanceof RpcRequests.RequestVoteRequest;
     }
