@@ -135,12 +135,18 @@ class LibraryTrapsTest {
             Predicate<Letter> probe = letter -> Messages.isProbe(letter.service(), letter.request());
             Predicate<Letter> heartbeat = letter -> Messages.isHeartbeat(letter.service(), letter.request());
             Predicate<Letter> install = letter -> Messages.isInstall(letter.service(), letter.request());
-            group.network.hold(letter -> letter.from() == behind && letter.isReply());
+            // Until it runs, which its wish for votes shows, the follower would refuse rather than reject.
+            Predicate<Letter> vote = letter -> Messages.isVote(letter.service(), letter.request());
+            group.network.lose(letter -> letter.to() == behind);
+            group.network.hold(vote.and(letter -> letter.from() == behind));
             group.start(behind);
+            group.await("its replica", () -> group.network.holds(vote));
+            group.network.hold(letter -> letter.from() == behind && letter.isReply());
+            group.network.heal();
             group.await("two rejections", () -> group.network.holds(probe) && group.network.holds(heartbeat));
             for (int i = 0; i < 3; i++) {
                 group.write(1);
-                group.followersOf(behind).forEach(group::checkpoint);
+                group.checkpoint(group.leader());
             }
             group.network.release(heartbeat);
             group.await("an install", () -> group.network.holds(install));
