@@ -100,6 +100,17 @@ high and noisy, and even CPU times follow the load.
 No test changed. The tools' tests, which start real clusters, took half of the last run, and the simulation 68 s. Running them side by side would
 fill their waits, but was not tried: they would then starve each other's elections on two cores.
 
+For 0.2.0 the two cores were left to the build alone, once each:
+
+| | wall |
+|---|---|
+| 31e294d | 6 min 28 s |
+| With most of 0.2.0's tests (3804b18) | 8 min 14 s |
+| The tools' tests that inflict no faults run two at a time (46ad52e) | 7 min 3 s |
+
+So much of the earlier nine minutes was other work on those cores. A class-data archive for the compiler gained nothing (85 s
+against 83 s), and one for nodes saved about 0.3 s a start, too little for what it needs of the class path.
+
 ## Left, and why
 
 | What | Why it stays |
