@@ -75,6 +75,10 @@ A resting merge lasts minutes, so newer runs are merged beside it. The price is 
 each new key. We first let a merge write only two rows for each new one. A saturated shard then kept about 30 runs of claims, and
 its median batch took 1.8 ms against 1.0-1.3; it is now eight. The journal's runs never overlap, so their blocks are now copied and not compressed again.
 
+Pacing does not lower the average. Flat out, a month's ledger still takes [26-60% more CPU](../docs/storage.md#a-month-of-payments)
+than an empty one. Merging states ten at a time would rewrite less, but left too many runs. Not tried: one filter over several
+buckets, and keeping a merge's progress over a restart.
+
 **The first comparisons were of cores, not ledgers.** One pair differed by 93% with almost the same profile, since one core's
 neighbour was busy. The two ledgers now share one core and run at the same time.
 
