@@ -31,10 +31,12 @@ those windows. Up to 512 combinations are matched exactly; beyond that, the read
 | One result per key | All final answers to a body are the same bytes; other bodies get `idempotency_key_reused`; at most one is not marked as a replay. Every key is sent again after the faults |
 | Never lost, never twice | The feed holds each acknowledged write once, with the model's entries, and nothing that no client was told of |
 | Sums to zero | Each transaction, each snapshot's totals, and each listing of balances added up by the client |
-| No overdraft | Every debit and hold is replayed in ledger time across shards. A voluntary debit must find the debt paid |
+| No overdraft | Every debit and hold is replayed in ledger time across shards. A voluntary debit must find the debt paid, and no debt is ever overpaid |
 | Fresh reads | Balances, available funds, payments, keys and holds, within the windows above |
 | True refusals | Each code has its own test. For `insufficient_funds`, the least that the account could have had in the request's window must be too little |
 | Facts only move forward | Each fact posts the change in the money function; a look-up lies between the facts acknowledged and the facts sent; no later look-up shows less |
+| A refund without an id counts once | The feed's order says which notice, if any, came later and stands in for it. From there it is checked like any refund, and must be listed once, under the notice's id |
+| No jump of the clocks expires a key | All clocks go a year ahead and back before every key is sent again. Any `idempotency_key_expired` counts as a false refusal |
 | Holds, reversals, refunds | Each ends or happens once; no capture after expiry, no expiry early, none forgotten |
 | Snapshots | Hold all that was acknowledged and nothing sent later; equal the feed at that time when listed during and after the faults |
 | Statements, payment lists, the feed | Paged through faults and through any node, then compared with the final feed |
@@ -75,9 +77,10 @@ recovered.
 | Slot moves were sized by their total time, so on a slow machine they shrank to one slot each. Adding shards for 10,000 accounts took from 5 s to over 2 minutes | `add-shard` | 62b44ff |
 | After all machines lost power, replaying the log held service back for 15-20 s | Separate machines | 013a52c |
 | The currency `UYW` was refused; a payment to an existing `owed:` account got `account_not_found` | The contract probes | b4f434e |
-| Starved of CPU, a cluster took over 90 s to clear its backlog after the faults | The final check, below | 9e42448; see [backlog](backlog.md) |
-| A new shard stays without a leader if its second member reboots while it is added | The final check, below | Open |
+| Starved of CPU, a cluster took over 90 s to clear its backlog after the faults | The check of 0.1.0, below | 9e42448; see [backlog](backlog.md) |
+| A new shard stays without a leader if its second member reboots while it is added | The check of 0.1.0, below | 0f86bb0 |
 | Under overload, refusals reach clients late | `chaos overload` | 8b2c973; see [overload](overload.md) |
+| A restarted follower of one shard got only heartbeats for three minutes, until the leader changed. Its node stayed unhealthy, and the shard on two copies. 0.1.0 has this too | A run on two crowded cores, below | d6a0fd7; a [trap of the library](consensus-library.md) |
 
 ## What the check missed, and wrong guesses
 
@@ -89,18 +92,48 @@ recovered.
 - The check first demanded 202 for a fact that names a refused key. The contract is silent, and 404 with an exception is
   the better answer. The check now accepts that only once the key has a result; the API's author reviewed the change.
 - A 23 s wait after `kill-all` was reported as slow recovery. The timeline showed a second fault on top of the first.
+- The rule that a voluntary debit finds the debt paid took each shard's own total as the debt, and raised a false alarm once
+  a home moved while in debt. Its replacement (87ea503) is the same for homes that stay, but let an overpaid debt pass.
+  That now has its own check.
+- The first run with unnamed refunds broke six promises, all in the model: it dated a notice by the refund that it stands
+  in for, and one wrong window narrows all those before it on its shard. Read the `ORDER` failures first.
+- The stranded follower showed during `clock-jump-all`, so the clocks were suspected. The leader's heap dump showed a
+  replicator with nothing in flight and no timer, left from the fault before. The first test for it passed without the fix,
+  twice, for different reasons; a test of a race needs running against the old code after every edit.
 - Expected: wrong answers in the first runs. There were none. The faults found lay in timing, and in code that runs rarely.
 
-`chaos` does not cover healing, the Stripe endpoint, API keys or `force-quorum`.
+[Testing](../docs/testing.md#the-fault-test) lists what `chaos` does not cover. It also does not check how soon a debt is repaid, or
+the three seconds after which a request is refused.
 
-## Results
+## Results for 0.2.0
+
+**On one machine.** Every run is listed, apart from two short ones that tried out the new checks. Each had all 26 default
+faults, except the storm. Nodes and clients shared the given cores of a busy 32-core machine. The longest waits come from
+faults that take a majority away and from slow starts on few cores, so they are no measure of failover. From d6a0fd7 to
+73cf75d only tests and docs changed.
+
+| Commit | Seed | Nodes, shards | Payments, races a second | Cores | Requests | Longest wait, s | Result |
+|---|---|---|---|---|---|---|---|
+| 4f28cc8 | 1547314552 | 3, 3 | 20, 30 | 2, beside builds | 307,587 | 29 | **Failed to recover:** the stranded follower above. No wrong answer |
+| 46d7535 | 1574942361 | 3, 4 | 300, 150 | 4 | 1,388,063 | 35 | Held |
+| 46d7535 | 80916068 | 6, 9 | 150, 80 | 5 | 780,421 | 41 | Held |
+| d6a0fd7 | 1202442032, which failed twice in 0.1.0 | 3, 4 | 300, 300 | 8 | 1,159,876 | 22 | Held |
+| d6a0fd7 | 1798935160 | 9, 9 | 300, 100 | 9 | 988,156 | 19 | Held |
+| 73cf75d | 1683392946 | 3, 4 | 1,000, 150 | 10 | 1,659,853 | 12 | Held |
+| 73cf75d | 1202442032 | 3, 4 | 300, 300 | 4 | 1,485,350 | 73 | Held |
+| 73cf75d | 1080553896 | 9, 9 | 150, 60 | 5 | 1,076,219 | 57 | Held |
+| 73cf75d | 2086700933, the retry storm | 3, 6 | 25,000, 150 | 21 | 10,875,662 | 30 | Held |
+
+The later runs do not show that the stranded follower is cured, since they may never have met its race. Its own test does:
+it failed four times in four without the fix.
+
+## Results for 0.1.0
 
 During development, two runs of every fault failed on the slot moves above, and nine later ones held, with no wrong answer in any.
 
 **Separate machines, at 76e2c7d.** Three 4-core nodes with TLS took 732,342 payments at 3,000/s through a power loss on one
 node, two on all, a full and a one-way partition, clocks set a year each way, and a machine destroyed and replaced. Every
-promise held. That commit stored its state in RocksDB. No machines could be had later, so the present storage engine has
-met only the one-machine `power-loss` faults.
+promise held. That commit stored its state in RocksDB.
 
 **The final check, at 78bcb93, on one machine.** Each `chaos` run had all 25 default faults.
 
@@ -116,8 +149,7 @@ The second run does not cancel the failure. Its two causes are in [backlog](back
 
 **The failed seed again, at e16adc3, beside a full build.** It stalled in `add-shard`, for another reason. The new shard had
 its founder and was adding a second member when that node was killed. It came back behind its peer, so it would not vote,
-and one of two is no majority. The other seven shards kept serving. This is open. A cure would let such a replica vote for a
-candidate that has everything its peers report, or found a shard on all of its nodes at once.
+and one of two is no majority. The other seven shards kept serving. Shards are now founded on all of their nodes at once.
 
 A run with a new seed (749629684) at the same commit held all 15 checks over 1.7 million requests. Only reading that commit
 found its [false refusal](sub-accounts.md#wrong-guesses).
