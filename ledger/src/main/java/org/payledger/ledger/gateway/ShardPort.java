@@ -30,7 +30,7 @@ public interface ShardPort {
 
     /**
      * Has the one node that sweeps for a slot answer a request through {@link Gateway#sweep}. The result is empty if
-     * none does, and may then be complete at once.
+     * the caller is to sweep for itself, and may then be complete at once.
      */
     default CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
         return completedFuture(Optional.empty());

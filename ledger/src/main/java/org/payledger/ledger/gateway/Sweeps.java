@@ -18,7 +18,7 @@ import org.payledger.ledger.protocol.Reply;
  * serves only reads that arrived before it began.
  */
 final class Sweeps {
-    private static final long INTERVAL_MILLIS = 80;
+    private static final long INTERVAL_MILLIS = 120;
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
     private static final Codec<Swept> ANSWERS = Codec.of(Swept.class);
 

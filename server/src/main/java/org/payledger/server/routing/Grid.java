@@ -76,6 +76,11 @@ final class Grid {
                 : network.call(node, Service.SHARD, lane, replacement.get(), timeoutMillis));
     }
 
+    /** A lost zone silences a third of the relays. Many more mean overload, which direct calls would make worse. */
+    private boolean fewAreShunned() {
+        return relays.values().stream().filter(relay -> relay.shunned).count() < Math.sqrt(nodes.getAsInt()) * 0.4;
+    }
+
     private CompletableFuture<byte[]> pass(byte[] request) {
         if (request.length == 0) return completedFuture(NOTHING);
         return network.call(ByteBuffer.wrap(request).getInt(), Service.SHARD, Lane.FRAMES,
@@ -116,7 +121,7 @@ final class Grid {
             }
             int ticks = silentTicks.incrementAndGet();
             if (ticks == (shunned ? TICKS_TO_RETRY : TICKS_TO_PROBE)) send(NOTHING, Courier.DEADLINE_MILLIS);
-            if (ticks >= TICKS_TO_SHUN) waiting.forEach(this::shun);
+            if (ticks >= TICKS_TO_SHUN && (shunned || fewAreShunned())) waiting.forEach(this::shun);
             if (ticks >= TICKS_TO_RETRY) silentTicks.set(0);
         }
 

@@ -83,7 +83,7 @@ public final class NetworkCourier implements Courier {
 
     @Override
     public CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request) {
-        return sweepers.ask(slot, request);
+        return sweepers.ask(slot, request).thenApply(Optional::of);
     }
 
     /** Starts to sweep for other nodes. */

@@ -26,6 +26,9 @@ public final class Port implements ShardPort {
     private static final long WATCH_MILLIS = 25;
     /** How long a reply may take before the shard's other holders are asked whether one of them has taken over. */
     private static final long SILENCE_NANOS = MILLISECONDS.toNanos(100);
+    /** Among many shards each late frame is another's, and asking sooner would triple the calls of a slow cluster. */
+    private static final long CROWD_SILENCE_NANOS = MILLISECONDS.toNanos(600);
+    private static final int CROWD_SHARDS = 16;
     private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(Courier.DEADLINE_MILLIS);
     /** The deadline while a shard is out of reach, so that its requests do not fill the room that others need. */
     private static final long OUTAGE_DEADLINE_NANOS = MILLISECONDS.toNanos(300);
@@ -58,7 +61,7 @@ public final class Port implements ShardPort {
 
     @Override
     public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
-        return leaders.courier().sweep(slot, request).thenApplyAsync(answer -> answer, this::soon);
+        return leaders.courier().sweep(slot, request).whenCompleteAsync((_, _) -> {}, this::soon);
     }
 
     @Override
@@ -136,7 +139,8 @@ public final class Port implements ShardPort {
                         new Unavailable("shard " + shard + " has no leader that answers", false));
             }
             if (waiting.isEmpty()) return;
-            if (leaders.of(shard) == Leaders.UNKNOWN || now - waiting.getFirst().sinceNanos > SILENCE_NANOS)
+            long silenceNanos = routes.size() < CROWD_SHARDS ? SILENCE_NANOS : CROWD_SILENCE_NANOS;
+            if (leaders.of(shard) == Leaders.UNKNOWN || now - waiting.getFirst().sinceNanos > silenceNanos)
                 leaders.search(shard);
             redirect();
         }

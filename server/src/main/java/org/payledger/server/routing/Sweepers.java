@@ -1,17 +1,18 @@
 package org.payledger.server.routing;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 
 /** Both ends of the sweep service: a few nodes, spread over the cluster, read widely split accounts for all. */
 final class Sweepers {
-    private static final int SWEEPERS = 32;
-    /** After this the asking node sweeps for itself. */
-    private static final long PATIENCE_MILLIS = 600;
+    private static final int SWEEPERS = 16;
+    /** After this the asking node turns to the sweeper's deputy. */
+    private static final long PATIENCE_MILLIS = 1_000;
 
     private final Network network;
     private final IntSupplier nodes;
@@ -37,9 +38,24 @@ final class Sweepers {
                 }));
     }
 
-    /** Never fails: the result is empty if the sweeper gave no answer. */
-    CompletableFuture<Optional<byte[]>> ask(int slot, byte[] request) {
-        return network.call(of(slot, nodes.getAsInt()), Service.SWEEP, Lane.FRAMES, request, PATIENCE_MILLIS)
-                .handle((reply, _) -> Optional.ofNullable(reply));
+    /**
+     * Fails with {@link Unavailable} if neither the sweeper nor its deputy answers. If each asker then swept for itself,
+     * a slow sweeper would multiply the load of every shard.
+     */
+    CompletableFuture<byte[]> ask(int slot, byte[] request) {
+        int count = nodes.getAsInt();
+        int sweeper = of(slot, count);
+        return call(sweeper, request)
+                .exceptionallyCompose(
+                        failure -> failure instanceof CallFailed call && call.reason() == CallFailed.Reason.REFUSED
+                                ? CompletableFuture.failedFuture(failure)
+                                : call((sweeper + count / 2 + 1) % count, request))
+                .exceptionally(_ -> {
+                    throw new Unavailable("some of the account's shards did not answer", false);
+                });
+    }
+
+    private CompletableFuture<byte[]> call(int node, byte[] request) {
+        return network.call(node, Service.SWEEP, Lane.FRAMES, request, PATIENCE_MILLIS);
     }
 }
