@@ -27,7 +27,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [HTTP](http.md) | Netty and streaming JSON |
 | [Overload](overload.md) | Admit half a second of work, or 50 ms while the event loop lags |
 | [Backlog](backlog.md) | Contended debits share gathers, stop when abandoned, and borrow without proof |
-| [Large clusters](large-clusters.md) | A grid of relays, and shared sweeps |
+| [Large clusters](large-clusters.md) | A grid of relays, held packets, and shared sweeps |
 | [Healing](healing.md) | Overlapping windows of the processor's event list |
 | [Settlement](settlement.md) | Matching reports in bounded memory |
 | [Audit](audit.md) | Checking at the cost of new entries |
