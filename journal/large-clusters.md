@@ -93,7 +93,7 @@ connections where the grid needs some 60, every core was full, and leaders kept 
 
 | When | A node | Now |
 |---|---|---|
-| A sweeper was 600 ms late | Swept all 320 shards itself | Asks a deputy, then gives up. There are half as many sweepers, and they sweep less often |
+| A sweeper was 600 ms late | Swept all 320 shards itself | Asks a deputy, then gives up. A review then found that both could be removed nodes, so there are now two deputies, picked among the active nodes; that has only a unit test. There are half as many sweepers, and they sweep less often |
 | A frame was 100 ms late | Asked two more nodes who leads | Waits 600 ms among many shards |
 | A relay was slow | Called every receiver directly | Bypasses at most two relays in five for silence |
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Disturbs a local cluster under `payledger bench`, and prints what clients saw. docs/cluster.md has the results.
+# Disturbs a local cluster under `payledger bench`, and prints what clients saw.
 # Needs Linux, curl, 32 cores, and the 24 ports from PORT (default 7400).
 #
 #   tools/drills/cluster.sh overload|grow

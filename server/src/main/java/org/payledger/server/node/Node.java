@@ -120,7 +120,8 @@ public final class Node implements AutoCloseable {
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 tuning.gather(), registry));
         var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
-        var courier = new NetworkCourier(network, hosts::get, () -> maps.current().members().size(), thread);
+        var courier = new NetworkCourier(network, hosts::get, () -> maps.current().members().size(),
+                () -> maps.current().activeByZone(), thread);
         leaders = new Leaders(courier, shard -> maps.current().holdersOf(shard),
                 shard -> maps.current().preferredLeaderOf(shard));
 

@@ -2,12 +2,14 @@ package org.payledger.server.routing;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.net.CallFailed;
@@ -39,8 +41,9 @@ public final class NetworkCourier implements Courier {
     private final IntFunction<@Nullable ShardHost> hosts;
 
     public NetworkCourier(Network network, IntFunction<@Nullable ShardHost> hosts, IntSupplier nodes,
+            Supplier<List<Integer>> activeByZone,
             ScheduledExecutorService timer) {
-        sweepers = new Sweepers(network, nodes);
+        sweepers = new Sweepers(network, activeByZone);
         grid = new Grid(network, nodes, timer);
         this.network = network;
         this.hosts = hosts;

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.net.CallFailed;
@@ -38,21 +39,22 @@ class SweepersTest {
                     ? CompletableFuture.completedFuture(request)
                     : CompletableFuture.failedFuture(new CallFailed(reason, "planted"));
         }
-    }, () -> 960);
+    }, () -> IntStream.range(1000, 1960).boxed().toList());
 
     @Test
-    void aSilentSweeperHasOneDeputy() {
-        failing.put(60, Reason.TIMED_OUT);
+    void aSilentSweeperHasTwoDeputiesAmongTheActiveNodes() {
+        failing.put(1060, Reason.TIMED_OUT);
         assertThat(sweepers.ask(1, REQUEST).join()).isEqualTo(REQUEST);
-        failing.put(541, Reason.UNREACHABLE);
-        assertThatThrownBy(sweepers.ask(1, REQUEST)::join).hasCauseInstanceOf(Unavailable.class);
-        assertThat(asked).containsExactly(60, 541, 60, 541);
+        failing.put(1380, Reason.UNREACHABLE);
+        failing.put(1700, Reason.UNREACHABLE);
+        assertThatThrownBy(sweepers.ask(1, REQUEST)::join).isInstanceOf(Unavailable.class);
+        assertThat(asked).containsExactly(1060, 1380, 1060, 1380, 1700);
     }
 
     @Test
     void aSweepThatFailedIsNotRepeated() {
-        failing.put(60, Reason.REFUSED);
-        assertThatThrownBy(sweepers.ask(1, REQUEST)::join).hasCauseInstanceOf(Unavailable.class);
-        assertThat(asked).containsExactly(60);
+        failing.put(1060, Reason.REFUSED);
+        assertThatThrownBy(sweepers.ask(1, REQUEST)::join).isInstanceOf(Unavailable.class);
+        assertThat(asked).containsExactly(1060);
     }
 }
