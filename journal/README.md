@@ -13,7 +13,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
 | [Consensus library](consensus-library.md) | SOFAJRaft, with our own log and transport |
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |
-| [Coming back](coming-back.md) | A disk that has forgotten rejoins as a new member |
+| [Coming back](coming-back.md) | A disk that has forgotten rejoins as a new member; a new shard starts on all its nodes |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
 | [Restarting a node](restarting.md) | Clients once it has caught up, and leadership once its code is compiled |
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
@@ -23,16 +23,16 @@ One file for each design decision: the problem, the options with their numbers, 
 | [A payment's cost](payment-cost.md) | Many small cuts, and no second path for payments |
 | [The baseline](baseline.md) | The first version's figures, which later ones are measured against |
 | [Batching](batching.md) | Busy loops poll at intervals, and a busy log rests between entries |
-| [Garbage collector and compiler](collector.md) | G1, or Serial on one core; less inlining on small nodes |
+| [Garbage collector and compiler](collector.md) | G1, or Serial on one core; less inlining, unless `up` has eight cores for each node |
 | [HTTP](http.md) | Netty and streaming JSON |
 | [Overload](overload.md) | Admit half a second of work, or 50 ms while the event loop lags |
-| [Backlog](backlog.md) | Contended debits share gathers, stop when abandoned, and borrow without proof |
+| [Backlog](backlog.md) | Contended debits share gathers and stop when abandoned; forced ones borrow without proof |
 | [Large clusters](large-clusters.md) | A grid of relays, held packets, and shared sweeps |
 | [Healing](healing.md) | Overlapping windows of the processor's event list |
 | [Settlement](settlement.md) | Matching reports in bounded memory |
 | [Audit](audit.md) | Checking at the cost of new entries |
 | [Backups](backup.md) | Every shard cut at one ledger time |
-| [Java client](client.md) | Batching, retries and failover |
+| [Java client](client.md) | Batching and retries; a second copy when a node is silent for 250 ms |
 | [Simulation](simulation.md) | Real ledger code over a modelled world, and what it missed |
 | [Independent check](independent-check.md) | The promises, checked from outside under faults |
 | [Design review](design-review.md) | What a reader found that the tests had not |

@@ -15,7 +15,7 @@ second that a client may wait. A paused leader gives no sign: its sockets stay o
 | **Ask the other replicas to answer as soon as they lead** | Chosen. The question is held for 250 ms, so it costs 4 messages a second from each node, and the answer leaves as the election ends. |
 
 Only the last was built; the others were rejected on this reasoning. The question is asked at once when a node refuses or
-its connection breaks, and after 100 ms of silence otherwise. A frame is sent again only to a node that has said it leads.
+its connection breaks, and after 100 ms of silence otherwise (600 ms in a [large cluster](large-clusters.md#what-failed)). A frame is sent again only to a node that has said it leads.
 
 TCP backs off during a partition, and could stay silent long after it heals. So a connection with four unanswered pings is
 replaced.

@@ -24,10 +24,10 @@ replicas. One death among 300 nodes then copies at most three replicas.
 
 ## What failed
 
-- **A new shard trusted one clock.** Ledger time is the median of the voters' clocks, and a shard added at run time starts
+- **A new shard trusted one clock.** Ledger time is the median of the voters' clocks, and in 0.1.0 a shard added at run time started
   with one voter. A founder whose clock was a year ahead would have carried that time to every shard and expired every key.
   The independent check found it by reading. The median now includes the nodes that the shard is about to be copied to, and
-  needs two of them.
+  needs two of them. Since 0.2.0 a shard is [founded on all its nodes](coming-back.md).
 - **Slot moves were sized by their duration**, aiming at 150 ms. A move is about ten round trips whatever its size, so on a
   busy machine it shrank to one slot, and spreading 10,000 accounts took 22 to 118 s or more. Moves are now sized by the rows
   that pass while the slots are paused.
