@@ -81,6 +81,7 @@ recovered.
 | A new shard stays without a leader if its second member reboots while it is added | The check of 0.1.0, below | 0f86bb0 |
 | Under overload, refusals reach clients late | `chaos overload` | 8b2c973; see [overload](overload.md) |
 | A restarted follower of one shard got only heartbeats for three minutes, until the leader changed. Its node stayed unhealthy, and the shard on two copies. 0.1.0 has this too | A run on two crowded cores, below | d6a0fd7; a [trap of the library](consensus-library.md) |
+| From 0997517, a widely split account could be read only through two nodes, chosen by number. Had both been drained, or been in a lost zone, its balance would have stayed unavailable | Reading the code | afb7650 |
 
 ## What the check missed, and wrong guesses
 
@@ -110,7 +111,7 @@ the three seconds after which a request is refused.
 **On one machine.** Every run is listed, apart from two short ones that tried out the new checks. Each had all 26 default
 faults, except the storm. Nodes and clients shared the given cores of a busy 32-core machine. The longest waits come from
 faults that take a majority away and from slow starts on few cores, so they are no measure of failover. From d6a0fd7 to
-73cf75d only tests and docs changed.
+73cf75d only tests and docs changed, and after that only the routing of large clusters.
 
 | Commit | Seed | Nodes, shards | Payments, races a second | Cores | Requests | Longest wait, s | Result |
 |---|---|---|---|---|---|---|---|
@@ -123,9 +124,19 @@ faults that take a majority away and from slow starts on few cores, so they are 
 | 73cf75d | 1202442032 | 3, 4 | 300, 300 | 4 | 1,485,350 | 73 | Held |
 | 73cf75d | 1080553896 | 9, 9 | 150, 60 | 5 | 1,076,219 | 57 | Held |
 | 73cf75d | 2086700933, the retry storm | 3, 6 | 25,000, 150 | 21 | 10,875,662 | 30 | Held |
+| 73cf75d | 1641151936 | 3, 4 | 4,000, 300 | 8 | 6,290,171 | 28 | Held |
+| 73cf75d | 1043486293 | 5, 7 | 500, 150 | 7 | 1,593,763 | 37 | Held |
+| afb7650 | 1055661553 | 3, 4 | 500, 150 | 7 | 1,273,427 | 14 | Held |
+| afb7650, with the grid from 4 nodes and sweeps from 2 parts | 18626799 | 9, 9 | 150, 60 | 8 | 705,711 | 26 | Held |
 
 The later runs do not show that the stranded follower is cured, since they may never have met its race. Its own test does:
 it failed four times in four without the fix.
+
+**On separate machines, at 0997517.** Three 8-core nodes without TLS, and a fourth machine for `chaos --against --seconds 290
+--rate 3000` (seed 598377674). The faults, in order: a power loss that dropped unsynced writes on one node, where each node
+normally leads a shard; a full partition for 10 s; a one-way partition for 8 s; a pause of 6 s; a power loss on all three
+within 1.6 s; and a machine destroyed, and replaced 40 s later by one with an empty disk. Every promise held over 4,693,947
+requests and 921,477 payments, and the longest wait was 13 s. At the end all replicas had caught up, and each node led a shard.
 
 ## Results for 0.1.0
 
