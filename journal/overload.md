@@ -75,3 +75,6 @@ the keys that it has worked on itself, in 4 MB. A retry through another node is 
 On cold one-core nodes with TLS, 500 payments/s met waits of 20 s. Slow answers made the clients open connections, whose handshakes
 ran on the event loop and slowed the answers further. With handshakes on a thread of their own, the longest wait was 2.5 s, and the
 p99 was under 70 ms after 10 s. Each figure is one run.
+
+On a machine busy with other work, three runs at 96a455a applied only 55%, 52% and 49% of peaks of 57,000 to 64,000/s, and one
+at d071b3b 80% of 75,500/s. [The manual](../docs/testing.md#behaviour-under-faults) has later runs on a quieter one.
