@@ -25,7 +25,7 @@ final class Handshake extends ByteToMessageDecoder {
     record Done(int node) {}
 
     /** Covers everything that nodes send each other, payloads included. */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
     static final int MAGIC = 0x504c_4447;
     private static final int NONCE_BYTES = 16;
     private static final int GREETING_BYTES = 3 * Integer.BYTES + NONCE_BYTES;
