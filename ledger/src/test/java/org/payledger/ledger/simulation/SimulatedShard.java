@@ -17,8 +17,15 @@ final class SimulatedShard {
 
     private record Pending(byte[] frame, Consumer<byte[]> reply) {}
 
-    private record LogEntry(long clock, Stopwatch stopwatch, List<byte[]> frames) {}
+    public record LogEntry(long clock, Stopwatch stopwatch, List<byte[]> frames) {
+        void applyTo(Shard follower) {
+            follower.begin(clock, stopwatch);
+            frames.forEach(frame -> follower.apply(frame, false));
+            follower.end();
+        }
+    }
 
+    final List<LogEntry> log = new ArrayList<>();
     MemoryStore store = new MemoryStore();
     boolean reachable = true;
     /** How far the date is wrong on all of its replicas. */
@@ -28,7 +35,6 @@ final class SimulatedShard {
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final Runnable committed;
-    private final List<LogEntry> log = new ArrayList<>();
     private List<Pending> pending = new ArrayList<>();
     private Shard shard;
     private long skewMicros;
@@ -77,11 +83,7 @@ final class SimulatedShard {
     MemoryStore follower() {
         MemoryStore copy = new MemoryStore();
         Shard follower = open.apply(copy);
-        for (LogEntry entry : log) {
-            follower.begin(entry.clock, entry.stopwatch);
-            entry.frames.forEach(frame -> follower.apply(frame, false));
-            follower.end();
-        }
+        log.forEach(entry -> entry.applyTo(follower));
         return copy;
     }
 

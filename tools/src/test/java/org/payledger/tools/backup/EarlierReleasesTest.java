@@ -135,6 +135,9 @@ class EarlierReleasesTest {
             Recital recital = new Recital();
             recital.perform(ledger, "stored-");
             cluster.nodes().stop(0);
+            // The log then holds the commands that mend accounts.
+            assertThat(TestCluster.command("cluster", "force-quorum", "--dir", dir.resolve("node-0").toString(),
+                    "--accept-data-loss", "0", "1").status()).isZero();
             cluster.nodes().startAll();
             ids.addAll(trade(ledger, 100, 120));
             recital.perform(ledger, "logged-");

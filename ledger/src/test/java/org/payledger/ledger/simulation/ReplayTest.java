@@ -1,0 +1,124 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.MemoryStore;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Each release leaves the logs of simulated shards, and a hash of each table that they led to. Replicas may be upgraded
+ * at different points of a log, so every later release must make the same rows of it. Never write a release's file again.
+ */
+final class ReplayTest {
+    private static final Path RELEASES = Path.of("src/test/releases");
+    private static final int SEEDS = 60;
+    private static final Codec<Release> CODEC = Codec.of(Release.class);
+
+    public record Release(List<Recording> recordings) {}
+
+    public record Recording(long seed, int shard, LedgerRules rules, SlotMap genesis, List<SimulatedShard.LogEntry> log,
+            List<String> hashes) {}
+
+    static List<Path> releases() throws IOException {
+        try (Stream<Path> files = Files.list(RELEASES)) {
+            return files.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void aLogMakesTheSameRows(Path file) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            List<Recording> recordings = CODEC.decode(in.readAllBytes()).recordings();
+            assertThat(recordings).isNotEmpty();
+            recordings.forEach(ReplayTest::replay);
+        }
+    }
+
+    /** Run it with {@code -Drelease=VERSION} when a release is made. */
+    @Test
+    @EnabledIfSystemProperty(named = "release", matches = ".+")
+    void writesThisReleasesLogs() throws IOException {
+        List<Recording> recordings = new ArrayList<>();
+        for (long seed = 0; seed < SEEDS; seed++) {
+            Simulation simulation = new Simulation(seed);
+            simulation.run();
+            World world = simulation.world;
+            for (int number = 0; number < world.shards.size(); number++) {
+                SimulatedShard shard = world.shards.get(number);
+                recordings.add(
+                        new Recording(seed, number, world.rules, world.genesis, shard.log, hashes(shard.store)));
+            }
+        }
+        assertThat(kindsIn(recordings)).contains(Command.Renew.class, Command.Rejoin.class, Command.EndMove.class);
+        Path file = Files.createDirectories(RELEASES).resolve(System.getProperty("release") + ".gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
+            out.write(CODEC.encode(new Release(recordings)));
+        }
+    }
+
+    private static void replay(Recording then) {
+        MemoryStore store = new MemoryStore();
+        Shard shard = new Shard(then.shard, then.rules, then.genesis, store);
+        then.log.forEach(entry -> entry.applyTo(shard));
+        assertThat(hashes(store)).as("shard %d of seed %d", then.shard, then.seed).containsAll(then.hashes);
+    }
+
+    private static List<String> hashes(Store store) {
+        List<String> hashes = new ArrayList<>();
+        MessageDigest sha256 = Hashes.sha256();
+        for (Table table : Table.values()) {
+            store.scan(table, new byte[0], (key, value) -> {
+                sha256.update(key);
+                sha256.update(value);
+                return true;
+            });
+            hashes.add(table + " " + HexFormat.of().formatHex(sha256.digest(), 0, 8));
+        }
+        for (long position = 1; position <= store.lastPosition(); position++) {
+            sha256.update(store.read(position));
+        }
+        hashes.add("journal " + HexFormat.of().formatHex(sha256.digest(), 0, 8));
+        return hashes;
+    }
+
+    private static Set<Class<?>> kindsIn(List<Recording> recordings) {
+        Set<Class<?>> kinds = new HashSet<>();
+        recordings.stream().flatMap(it -> it.log.stream()).flatMap(entry -> entry.frames().stream()).forEach(frame -> {
+            Decoder in = new Decoder(frame);
+            Frames.open(in);
+            while (in.hasMore()) {
+                kinds.add(Frames.COMMANDS.read(in).getClass());
+            }
+        });
+        return kinds;
+    }
+}
