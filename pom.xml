@@ -206,6 +206,12 @@
               <version>4.41</version>
               <file>${maven.multiModuleProjectDirectory}/config/formatter.properties</file>
             </eclipse>
+            <!-- The sorter leaves a file alone if it repeats an import. -->
+            <replaceRegex>
+              <name>Repeated imports</name>
+              <searchRegex>^(import [^\n]+\n)(?=(?:import [^\n]+\n)*\1)</searchRegex>
+              <replacement></replacement>
+            </replaceRegex>
             <importOrder><order>\#,</order></importOrder>
             <forbidWildcardImports/>
           </java>
