@@ -1,13 +1,21 @@
 package org.payledger.ledger.gateway;
 
 import java.math.BigInteger;
-import java.util.List;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.Outline;
 
 /** An account as it is now. {@code owed} is its debt, which is not negative. */
 public record AccountView(AccountDefinition definition, BigInteger balance, BigInteger held, BigInteger owed,
-        List<Part> subAccounts) {
-    public record Part(int shard, BigInteger balance, BigInteger rights) {}
+        int subAccounts) {
+    static AccountView of(String id, Outline completed) {
+        Home home = completed.home();
+        return new AccountView(
+                new AccountDefinition(id, completed.kind(), completed.currency(), home.openingBalance(),
+                        home.creditLimit()),
+                completed.balance().toBigInteger(), completed.held().toBigInteger(), home.debt().toBigInteger(),
+                completed.parts());
+    }
 
     public BigInteger available() {
         return balance.add(BigInteger.valueOf(definition.creditLimit())).subtract(held).subtract(owed);

@@ -40,7 +40,7 @@ public final class Gateway {
     final Errands errands;
 
     private final Ids ids;
-    private final Sweeps sweeps;
+    private final BalanceReads reads;
     private final KeyedRequests keyed;
     private final Snapshots snapshots;
     private final Statements statements;
@@ -51,8 +51,8 @@ public final class Gateway {
         this.rules = rules;
         ids = new Ids(rules);
         calls = new Calls(port, map);
-        sweeps = new Sweeps(port, calls);
-        spans = new SpanReads(calls, sweeps);
+        spans = new SpanReads(calls);
+        reads = new BalanceReads(port, calls, spans);
         errands = new Errands(calls, spans);
         keyed = new KeyedRequests(calls, errands);
         snapshots = new Snapshots(calls, spans);
@@ -139,7 +139,12 @@ public final class Gateway {
     }
 
     public CompletableFuture<Optional<AccountView>> account(String id) {
-        return spans.account(id);
+        return reads.account(id);
+    }
+
+    /** The home's part first. Unlike {@link #account}, this visits each active part by itself. */
+    public CompletableFuture<Optional<List<SubAccount>>> subAccounts(String id) {
+        return spans.subAccounts(id);
     }
 
     /** What an account's home holds now, for the audit. */
@@ -154,7 +159,7 @@ public final class Gateway {
 
     /** Answers what another gateway gave to {@link ShardPort#delegate}. */
     public CompletableFuture<byte[]> sweep(byte[] request) {
-        return sweeps.serve(request);
+        return reads.serve(request);
     }
 
     /** Empty if the account did not exist then. */

@@ -1,8 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** How a gateway reaches shards and timers. Every future is completed on the gateway's thread, never inline. */
@@ -23,18 +20,16 @@ public interface ShardPort {
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
 
-    /** From how many active parts an account's read waits for a sweep. */
-    default int wideShards() {
-        return 48;
+    /** From how many active parts an account is read by a sweeper. Among few shards that saves too little to wait for. */
+    default int wideParts(int shards) {
+        return shards < 25 ? Integer.MAX_VALUE : 4;
     }
 
     /**
-     * Has the one node that sweeps for a slot answer a request through {@link Gateway#sweep}. The result is empty if
-     * the caller is to sweep for itself, and may then be complete at once.
+     * Has the one node that sweeps for a slot answer a request through {@link Gateway#sweep}. It fails with
+     * {@link Unavailable} when it gives up.
      */
-    default CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
-        return completedFuture(Optional.empty());
-    }
+    CompletableFuture<byte[]> delegate(int slot, byte[] request);
 
     /** Runs a task on the gateway's thread, after the work that is ready now. This is what batches calls. */
     void soon(Runnable task);

@@ -13,6 +13,7 @@ import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Sums;
@@ -22,23 +23,36 @@ final class SpanReads {
     private static final int MAX_READS = 20;
 
     private final Calls calls;
-    private final Sweeps sweeps;
 
-    SpanReads(Calls calls, Sweeps sweeps) {
-        this.sweeps = sweeps;
+    SpanReads(Calls calls) {
         this.calls = calls;
     }
 
-    CompletableFuture<Optional<AccountView>> account(String id) {
-        return account(id, 1);
+    CompletableFuture<Optional<List<SubAccount>>> subAccounts(String id) {
+        return subAccounts(id, 1);
     }
 
     /** Reads a built-in account that has never been used as an empty one. */
     CompletableFuture<Optional<SpanView>> read(String id) {
+        Query query = new Query.PartOf(id);
         return home(id, 0).thenCompose(home -> home.isEmpty()
                 ? completedFuture(Optional.empty())
-                : sweeps.parts(id, home.get().activeLinks().stream().map(Link::shard).toList())
+                : Futures.all(home.get().activeLinks(),
+                        link -> calls.read(link.shard(), query).thenApply(Reply.Part.class::cast))
                         .thenApply(parts -> Optional.of(SpanView.of(home.get(), parts))));
+    }
+
+    CompletableFuture<Optional<Outline>> outline(String id) {
+        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.OutlineOf(id)))
+                .thenCompose(reply -> reply instanceof Reply.Outlined(Outline outline)
+                        ? completedFuture(Optional.of(outline))
+                        : unused(id, 0).thenApply(home -> home.map(Outline::of)));
+    }
+
+    /** Waits after so many reads whose sum could hold a debit without the credit that paid for it, or gives up. */
+    CompletableFuture<Boolean> beforeRereading(int reads) {
+        if (reads == MAX_READS) throw new Unavailable("the account's funds are moving between shards", false);
+        return calls.pause(reads);
     }
 
     /** With {@code asOf} 0, the home as it is now. */
@@ -67,13 +81,10 @@ final class SpanReads {
                         .thenApply(sum -> Optional.of(new Balance(id, home.get().currency(), sum.toBigInteger()))));
     }
 
-    private CompletableFuture<Optional<AccountView>> account(String id, int reads) {
-        return read(id).thenCompose(span -> {
-            if (span.isEmpty() || span.get().coherent()) return completedFuture(span.map(SpanView::view));
-            // The sum could hold a debit without the credit that paid for it.
-            if (reads == MAX_READS) throw new Unavailable("the account's funds are moving between shards", false);
-            return calls.pause(reads).thenCompose(_ -> account(id, reads + 1));
-        });
+    private CompletableFuture<Optional<List<SubAccount>>> subAccounts(String id, int reads) {
+        return read(id).thenCompose(span -> span.isEmpty() || span.get().coherent()
+                ? completedFuture(span.map(SpanView::subAccounts))
+                : beforeRereading(reads).thenCompose(_ -> subAccounts(id, reads + 1)));
     }
 
     private CompletableFuture<Optional<HomeView>> unused(String id, long asOf) {

@@ -7,6 +7,7 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
+import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Sums;
 
@@ -63,26 +64,21 @@ record SpanView(HomeView home, List<Visited> parts) {
 
     /** Whether no part may have spent rights that the home gave only after it was read. */
     boolean coherent() {
-        for (Visited part : parts) {
-            Counters link = part.link.counters();
-            if (part.counters.era() != link.era() || part.counters.received().compareTo(link.given()) > 0) return false;
-        }
-        return true;
+        return parts.stream()
+                .allMatch(part -> Outline.Stop.of(part.link).covers(part.counters.era(), part.counters.received()));
     }
 
-    AccountView view() {
-        List<AccountView.Part> views = new ArrayList<>(parts.size() + 1);
+    List<SubAccount> subAccounts() {
+        List<SubAccount> views = new ArrayList<>(parts.size() + 1);
         views.add(part(home.shard(), home.sums().balance(),
                 home.sums().rights(home.counters()).add(Exact.valueOf(home.home().creditLimit()))));
         for (Visited part : parts) {
             views.add(part(part.link.shard(), part.sums.balance(), part.sums.rights(part.counters)));
         }
-        Sums sums = sums();
-        return new AccountView(home.definition(), sums.balance().toBigInteger(), sums.held().toBigInteger(),
-                home.home().debt().toBigInteger(), views);
+        return views;
     }
 
-    private static AccountView.Part part(int shard, Exact balance, Exact rights) {
-        return new AccountView.Part(shard, balance.toBigInteger(), rights.toBigInteger());
+    private static SubAccount part(int shard, Exact balance, Exact rights) {
+        return new SubAccount(shard, balance.toBigInteger(), rights.toBigInteger());
     }
 }

@@ -1,83 +1,85 @@
 package org.payledger.ledger.gateway;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.protocol.Query;
-import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Outline;
 
 /**
- * Reads the parts of widely split accounts. Alone, each such read would cost a message to every shard. Instead it goes
- * to one of a few <b>sweepers</b>, which visits the shards at intervals for all the reads that are waiting. A sweep
- * serves only reads that arrived before it began.
+ * Visits the shards at intervals, each with one query for all the reads that wait for it. A query serves only reads that
+ * arrived before it was sent.
  */
 final class Sweeps {
-    private static final long INTERVAL_MILLIS = 120;
-    private static final Codec<Request> REQUESTS = Codec.of(Request.class);
-    private static final Codec<Swept> ANSWERS = Codec.of(Swept.class);
+    /** The interval grows with the shards, so that a sweeper sends at most some 4,000 frames a second. */
+    private static final int SHARDS_PER_MILLI = 4;
+    private static final int SHORTEST_INTERVAL_MILLIS = 20;
+    private static final int LONGEST_INTERVAL_MILLIS = 70;
+    /** A shard that has not answered this many sweeps is left out of the next, and its reads wait for a later one. */
+    private static final int MAX_UNANSWERED = 2;
+    /** A query has no more accounts than this, which keeps it far below the largest frame. */
+    private static final int MAX_ACCOUNTS = 4096;
 
-    private record Request(String account, List<Integer> shards) {}
+    private record Key(String account, ByteBuffer route) {}
 
-    private record Swept(long clock, List<Reply.Part> parts) {}
+    private static final class Queue {
+        List<Tally.Visit> visits = new ArrayList<>();
+        int unanswered;
+    }
 
-    private record Waiting(Request request, CompletableFuture<List<Reply.Part>> parts) {}
-
-    private final ShardPort port;
     private final Calls calls;
-    private final int wideShards;
-    private Map<Request, Waiting> waiting = new LinkedHashMap<>();
+    private final List<Queue> queues = new ArrayList<>();
+    /** The tallies of which no part has been asked for yet, so that a new read may share them. */
+    private final Map<Key, Tally> unstarted = new HashMap<>();
     private boolean resting;
 
-    Sweeps(ShardPort port, Calls calls) {
-        this.port = port;
+    Sweeps(Calls calls) {
         this.calls = calls;
-        wideShards = port.wideShards();
     }
 
-    /** The account's parts on these shards, in order. */
-    CompletableFuture<List<Reply.Part>> parts(String account, List<Integer> shards) {
-        Request request = new Request(account, shards);
-        if (shards.size() < wideShards) return visit(request);
-        return port.delegate(SlotMap.slotOf(account), REQUESTS.encode(request)).thenCompose(answer -> {
-            if (answer.isEmpty()) return inNextSweep(request);
-            Swept swept = ANSWERS.decode(answer.get());
-            calls.saw(swept.clock);
-            return completedFuture(swept.parts);
-        });
+    /** See {@link Tally#complete}. */
+    CompletableFuture<Optional<Outline>> complete(String account, Outline outline) {
+        Tally tally = unstarted.computeIfAbsent(new Key(account, ByteBuffer.wrap(outline.route())),
+                _ -> enqueue(new Tally(account, outline)));
+        if (!resting) calls.soon(this::sweep);
+        resting = true;
+        return tally.complete(outline);
     }
 
-    /** Acts as the sweeper for another gateway's read. */
-    CompletableFuture<byte[]> serve(byte[] request) {
-        return inNextSweep(REQUESTS.decode(request))
-                .thenApply(parts -> ANSWERS.encode(new Swept(calls.clock(), parts)));
-    }
-
-    private CompletableFuture<List<Reply.Part>> inNextSweep(Request request) {
-        Waiting shared = waiting.computeIfAbsent(request, _ -> new Waiting(request, new CompletableFuture<>()));
-        if (!resting) sweep();
-        return shared.parts;
+    private Tally enqueue(Tally tally) {
+        for (Tally.Visit visit : tally.visits) {
+            while (queues.size() <= visit.stop().shard()) {
+                queues.add(new Queue());
+            }
+            queues.get(visit.stop().shard()).visits.add(visit);
+        }
+        return tally;
     }
 
     private void sweep() {
-        resting = !waiting.isEmpty();
+        unstarted.clear();
+        resting = false;
+        for (int shard = 0; shard < queues.size(); shard++) {
+            Queue queue = queues.get(shard);
+            if (queue.visits.isEmpty()) continue;
+            resting = true;
+            if (queue.unanswered < MAX_UNANSWERED) send(shard, queue);
+        }
         if (!resting) return;
-        port.after(INTERVAL_MILLIS, this::sweep);
-        Collection<Waiting> due = waiting.values();
-        waiting = new LinkedHashMap<>();
-        due.forEach(each -> visit(each.request).thenAccept(each.parts::complete).exceptionally(failure -> {
-            each.parts.completeExceptionally(failure);
-            return null;
-        }));
+        calls.after(Math.clamp(calls.shards() / SHARDS_PER_MILLI, SHORTEST_INTERVAL_MILLIS, LONGEST_INTERVAL_MILLIS),
+                this::sweep);
     }
 
-    private CompletableFuture<List<Reply.Part>> visit(Request request) {
-        Query query = new Query.PartOf(request.account);
-        return Futures.all(request.shards, shard -> calls.read(shard, query).thenApply(Reply.Part.class::cast));
+    private void send(int shard, Queue queue) {
+        List<Tally.Visit> due = queue.visits;
+        queue.visits = new ArrayList<>();
+        for (int from = 0; from < due.size(); from += MAX_ACCOUNTS) {
+            queue.unanswered++;
+            Tally.read(calls, shard, due.subList(from, Math.min(due.size(), from + MAX_ACCOUNTS)))
+                    .thenRun(() -> queue.unanswered--);
+        }
     }
 }

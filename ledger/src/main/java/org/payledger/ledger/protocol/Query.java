@@ -1,5 +1,6 @@
 package org.payledger.ledger.protocol;
 
+import java.util.List;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.KeyHash;
@@ -26,6 +27,13 @@ public sealed interface Query {
 
     @Tag(2)
     record PartOf(String account) implements Query {}
+
+    @Tag(60)
+    record OutlineOf(String account) implements Query {}
+
+    /** This shard's parts of these accounts. */
+    @Tag(61)
+    record SharesOf(List<String> accounts) implements Query {}
 
     @Tag(3)
     record BalanceAt(String account, long asOf) implements Query {}

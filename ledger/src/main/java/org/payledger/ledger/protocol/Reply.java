@@ -87,6 +87,20 @@ public sealed interface Reply {
     @Tag(17)
     record OneHome(HomeView view) implements Reply {}
 
+    @Tag(60)
+    record Outlined(Outline outline) implements Reply {}
+
+    /** In the order of the query's accounts. */
+    @Tag(61)
+    record Shares(List<Share> shares) implements Reply {
+        /** What a read of a balance needs from a {@link Part}. */
+        public record Share(Exact balance, Exact held, int era, Exact received) {
+            public static Share of(Part part) {
+                return new Share(part.sums.balance(), part.sums.held(), part.counters.era(), part.counters.received());
+            }
+        }
+    }
+
     @Tag(18)
     record Amount(Exact amount) implements Reply {}
 

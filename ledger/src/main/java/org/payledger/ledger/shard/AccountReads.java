@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.HomeView;
+import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -24,6 +25,11 @@ final class AccountReads {
         Account home = book.find(id);
         HomeView view = home == null ? null : view(home, asOf);
         return view == null ? Reply.ABSENT : new Reply.OneHome(view);
+    }
+
+    Reply outline(String id) {
+        Account home = book.find(id);
+        return home == null ? Reply.ABSENT : new Reply.Outlined(Outline.of(book.view(home, home.sums.balance())));
     }
 
     Reply homes(Query.Homes query) {

@@ -60,7 +60,7 @@ final class Mending {
             // The home then finds that it has given these too.
             if (!part.kind.unlimited()) part.counters = part.counters.receive(part.rights().negate().max(Exact.ZERO));
         }
-        return new Reply.Standing(part.kind, part.currency, (Reply.Part) spans.part(id),
+        return new Reply.Standing(part.kind, part.currency, spans.part(id),
                 away.phase() == AccountRow.Phase.OPEN);
     }
 

@@ -254,6 +254,8 @@ public final class Shard {
         return switch (query) {
             case Query.HomeOf(String id, long asOf) -> territory.asHome(id, () -> accounts.home(id, asOf));
             case Query.PartOf(String id) -> spans.part(id);
+            case Query.OutlineOf(String id) -> territory.asHome(id, () -> accounts.outline(id));
+            case Query.SharesOf(List<String> ids) -> spans.shares(ids);
             case Query.Find(TransactionId id) -> {
                 Recorded found = journal.find(id);
                 yield found == null ? Reply.ABSENT : new Reply.Found(journal.track(found));

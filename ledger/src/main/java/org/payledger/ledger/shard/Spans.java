@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +148,15 @@ final class Spans {
         return Reply.OK;
     }
 
-    Reply part(String id) {
+    Reply shares(List<String> ids) {
+        List<Reply.Shares.Share> shares = new ArrayList<>(ids.size());
+        for (String id : ids) {
+            shares.add(Reply.Shares.Share.of(part(id)));
+        }
+        return new Reply.Shares(shares);
+    }
+
+    Reply.Part part(String id) {
         Account part = book.find(id);
         if (part == null) return new Reply.Part(territory.shard, Sums.ZERO, Counters.ZERO, 0, 0);
         return part.role instanceof AccountRow.Away away

@@ -7,9 +7,13 @@ import org.payledger.ledger.protocol.Frames;
 
 /** A port that keeps one chosen frame back, so that a test can decide what happens before it arrives. */
 final class HoldingPort implements ShardPort {
+    /** How many frames each shard has been sent. */
+    final int[] frames = new int[4];
+
     private final ShardPort port;
     private Predicate<Object> wanted = _ -> false;
     private int wantedShard;
+    private boolean onlyReply;
     private CompletableFuture<Runnable> held = new CompletableFuture<>();
 
     HoldingPort(ShardPort port) {
@@ -18,14 +22,23 @@ final class HoldingPort implements ShardPort {
 
     /** Holds the next frame to a shard whose first message matches. The future gives what lets it go. */
     CompletableFuture<Runnable> hold(int shard, Predicate<Object> message) {
+        onlyReply = false;
         wantedShard = shard;
         wanted = message;
         held = new CompletableFuture<>();
         return held;
     }
 
+    /** Like {@link #hold}, but the shard answers at once, and its reply is held. */
+    CompletableFuture<Runnable> holdReply(int shard, Predicate<Object> message) {
+        hold(shard, message);
+        onlyReply = true;
+        return held;
+    }
+
     @Override
     public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+        frames[shard]++;
         Decoder in = new Decoder(frame);
         Frames.open(in);
         Object first = access == Access.READ ? Frames.QUERIES.read(in) : Frames.COMMANDS.read(in);
@@ -35,7 +48,14 @@ final class HoldingPort implements ShardPort {
         // After a pause, so that the frames that were sent with it have arrived.
         port.after(20, () -> holder.complete(() -> released.complete(true)));
         wanted = _ -> false;
-        return released.thenCompose(_ -> port.send(shard, access, frame));
+        return onlyReply
+                ? port.send(shard, access, frame).thenCombine(released, (reply, _) -> reply)
+                : released.thenCompose(_ -> port.send(shard, access, frame));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+        return port.delegate(slot, request);
     }
 
     @Override

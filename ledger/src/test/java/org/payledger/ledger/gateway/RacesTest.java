@@ -51,7 +51,7 @@ final class RacesTest extends LedgerScript {
     void aReadDoesNotHoldADebitWithoutTheCreditThatPaidForIt() {
         Recorded paid = applied(payment(three, shop, 100, 0));
         applied(transfer(shop, "funding:USD", 100));
-        CompletableFuture<Runnable> part = port.hold(3, Query.PartOf.class::isInstance);
+        CompletableFuture<Runnable> part = port.hold(3, Query.SharesOf.class::isInstance);
         CompletableFuture<Optional<AccountView>> read = slow.account(shop);
         Runnable release = world.await(part);
         applied(transfer("funding:USD", shop, 100));

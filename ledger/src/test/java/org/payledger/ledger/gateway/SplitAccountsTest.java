@@ -21,7 +21,7 @@ final class SplitAccountsTest extends LedgerScript {
     @Test
     void racingPayoutsTakeExactlyTheWholeBalance() {
         customers.forEach(customer -> applied(payment(customer, shop, 250, 0)));
-        assertThat(account(shop).subAccounts()).hasSize(4);
+        assertThat(account(shop).subAccounts()).isEqualTo(4);
         List<Outcome<Recorded>> outcomes = world.await(Futures.all(IntStream.range(0, 300).boxed().toList(),
                 i -> world.newGateway().submit("payout-" + i, transfer(shop, "funding:USD", 10))));
         assertThat(outcomes).filteredOn(Outcome.Applied.class::isInstance).hasSize(100);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +49,8 @@ final class MeteredCluster {
         SlotMap slots = SlotMap.even(shardCount);
         framesByShard = new long[shardCount];
         IntStream.range(0, shardCount).forEach(shard -> shards.add(new Shard(shard, rules, slots, new MemoryStore())));
-        gateways = IntStream.range(0, 3 * shardCount).mapToObj(_ -> new Gateway(new Node(), rules, () -> slots)).toList();
+        gateways = IntStream.range(0, 3 * shardCount).mapToObj(_ -> new Gateway(new Node(), rules, () -> slots))
+                .toList();
         sweepers = IntStream.range(0, sweeperCount).mapToObj(_ -> new Gateway(new Node(), rules, () -> slots)).toList();
     }
 
@@ -117,14 +117,14 @@ final class MeteredCluster {
         }
 
         @Override
-        public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
+        public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
             String why = cause;
-            CompletableFuture<Optional<byte[]>> reply = new CompletableFuture<>();
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
             run(SWEEP, hop(), () -> sweepers.get(slot % sweepers.size()).sweep(request).thenAccept(answer -> {
                 Meter meter = onGateways.computeIfAbsent(SWEEP, _ -> new Meter());
                 meter.messages++;
                 meter.bytes += request.length + answer.length;
-                run(why, hop(), () -> reply.complete(Optional.of(answer)));
+                run(why, hop(), () -> reply.complete(answer));
             }));
             return reply;
         }

@@ -53,7 +53,7 @@ final class Simulation {
         needlessMending = setup.nextInt(8) == 0;
         maxSkewMicros = random.nextBoolean() ? 1000 : 2 * SECOND;
         truth = new Truth(world);
-        world.wideShards = 1 + (int) (seed & 3);
+        world.wideParts = 1 + (int) (seed & 3);
         clients = new Clients(world);
         world.sweeper = () -> clients.nodes.getFirst().gateway;
         buyers = new Buyers(world, clients, truth, keysExpire);

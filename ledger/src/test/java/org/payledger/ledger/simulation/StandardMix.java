@@ -96,7 +96,8 @@ final class StandardMix {
             Fact success = new Fact(Fact.Type.PAYMENT_SUCCEEDED, "", 0);
             request("notification", SECOND, gateway -> gateway.notify(paid.id(), success), _ -> {
                 if (random.nextDouble() < 0.05) refund(paid, flows[merchant], amount, amount - fee);
-                else payable[random.nextInt(LOOPS)][merchant] += amount - fee;
+                else
+                    payable[random.nextInt(LOOPS)][merchant] += amount - fee;
             });
         });
     }

@@ -112,6 +112,11 @@ final class StarvedCluster {
         }
 
         @Override
+        public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+            return port.delegate(slot, request);
+        }
+
+        @Override
         public void soon(Runnable task) {
             world.scheduler.after(world.random.nextLong(delayMicros / 10), task);
         }

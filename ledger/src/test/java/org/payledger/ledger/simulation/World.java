@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,7 +31,7 @@ public final class World {
     Weather weather = Weather.CALM;
     Runnable onCommit = () -> {};
     SlotMap map;
-    int wideShards = Integer.MAX_VALUE;
+    int wideParts = Integer.MAX_VALUE;
     Supplier<Gateway> sweeper = this::newGateway;
     /** A hash of every reply and when it was sent. */
     long trace;
@@ -57,16 +56,17 @@ public final class World {
         }
 
         @Override
-        public int wideShards() {
-            return wideShards;
+        public int wideParts(int shardCount) {
+            return wideParts;
         }
 
         @Override
-        public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
-            CompletableFuture<Optional<byte[]>> reply = new CompletableFuture<>();
+        public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
             transmit(() -> sweeper.get().sweep(request)
-                    .thenAccept(answer -> transmit(whileAlive(() -> reply.complete(Optional.of(answer))))));
-            scheduler.after(2 * TIMEOUT_MICROS, whileAlive(() -> reply.complete(Optional.empty())));
+                    .thenAccept(answer -> transmit(whileAlive(() -> reply.complete(answer)))));
+            scheduler.after(3 * TIMEOUT_MICROS,
+                    whileAlive(() -> reply.completeExceptionally(new Unavailable("timed out", false))));
             return reply;
         }
 
@@ -106,6 +106,12 @@ public final class World {
 
     public ShardPort newPort() {
         return new Node();
+    }
+
+    /** From now on, this gateway sweeps for every account that has an active part. */
+    public void sweepWith(Gateway gateway) {
+        wideParts = 1;
+        sweeper = () -> gateway;
     }
 
     /** Runs the world until a future is done. */

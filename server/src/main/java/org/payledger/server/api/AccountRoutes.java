@@ -46,7 +46,7 @@ final class AccountRoutes {
         Long asOf = Times.parse(request.query("as_of"), "as_of");
         if (asOf != null) return accountAsOf(request, asOf);
         return view(request).thenApply(view -> Response.json(200, json -> {
-            begin(json, view.definition(), view.balance(), view.subAccounts().size());
+            begin(json, view.definition(), view.balance(), view.subAccounts());
             exact(json, "held", view.held());
             exact(json, "owed", view.owed());
             exact(json, "available", view.available());
@@ -58,7 +58,7 @@ final class AccountRoutes {
         String id = existing(request.parameter());
         return request.gateway().balanceAt(id, asOf).thenCombine(view(request), (found, view) -> {
             Balance past = found.orElseThrow(() -> Refusals.noAccount(id));
-            return Response.json(200, json -> begin(json, view.definition(), past.balance(), view.subAccounts().size())
+            return Response.json(200, json -> begin(json, view.definition(), past.balance(), view.subAccounts())
                     .writeStringProperty("as_of", Times.format(asOf)).writeEndObject());
         });
     }
@@ -75,12 +75,14 @@ final class AccountRoutes {
 
     private static CompletableFuture<Response> subAccounts(Request request) {
         request.query();
-        return view(request).thenApply(view -> Documents.list(view.subAccounts(), (json, part) -> {
-            json.writeStartObject().writeNumberProperty("shard", part.shard());
-            exact(json, "balance", part.balance());
-            exact(json, "rights", part.rights());
-            json.writeEndObject();
-        }));
+        String id = existing(request.parameter());
+        return request.gateway().subAccounts(id).thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(id)))
+                .thenApply(parts -> Documents.list(parts, (json, part) -> {
+                    json.writeStartObject().writeNumberProperty("shard", part.shard());
+                    exact(json, "balance", part.balance());
+                    exact(json, "rights", part.rights());
+                    json.writeEndObject();
+                }));
     }
 
     private static CompletableFuture<Response> statement(Request request) {

@@ -1,6 +1,5 @@
 package org.payledger.server.routing;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.server.host.Caller;
@@ -17,6 +16,6 @@ public interface Courier {
     /** Completes with true as soon as the node leads the shard, or with false after a short wait. Never fails. */
     CompletableFuture<Boolean> whenLeading(int node, int shard);
 
-    /** Asks the node that sweeps for a slot. Never fails: the result is empty if it gave no answer. */
-    CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request);
+    /** Asks the node that sweeps for a slot. Fails if neither it nor a deputy answers. */
+    CompletableFuture<byte[]> sweep(int slot, byte[] request);
 }

@@ -3,7 +3,6 @@ package org.payledger.server.routing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
@@ -85,8 +84,8 @@ public final class NetworkCourier implements Courier {
     }
 
     @Override
-    public CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request) {
-        return sweepers.ask(slot, request).thenApply(Optional::of);
+    public CompletableFuture<byte[]> sweep(int slot, byte[] request) {
+        return sweepers.ask(slot, request);
     }
 
     /** Starts to sweep for other nodes. */

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -60,7 +59,7 @@ public final class Port implements ShardPort {
     }
 
     @Override
-    public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
+    public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
         return leaders.courier().sweep(slot, request).whenCompleteAsync((_, _) -> {}, this::soon);
     }
 

@@ -60,6 +60,11 @@ public final class MemoryLedger {
             }
 
             @Override
+            public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+                return gateway(loop).sweep(request);
+            }
+
+            @Override
             public void soon(Runnable task) {
                 loop.execute(task);
             }

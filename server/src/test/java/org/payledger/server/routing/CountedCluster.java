@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -109,10 +108,14 @@ final class CountedCluster {
         }
 
         @Override
-        public CompletableFuture<Optional<byte[]>> delegate(int slot, byte[] request) {
-            if (!sweepers) return completedFuture(Optional.empty());
+        public int wideParts(int shardCount) {
+            return sweepers ? ShardPort.super.wideParts(shardCount) : Integer.MAX_VALUE;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
             int sweeper = Sweepers.of(slot, nodes);
-            return call(self, sweeper, sweeper, () -> gateways.get(sweeper).sweep(request).thenApply(Optional::of));
+            return call(self, sweeper, sweeper, () -> gateways.get(sweeper).sweep(request));
         }
 
         @Override

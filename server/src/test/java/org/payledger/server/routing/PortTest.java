@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -29,8 +28,8 @@ class PortTest {
     private volatile int preferred = Leaders.UNKNOWN;
     private final Port port = new Port(thread, new Leaders(new Courier() {
         @Override
-        public CompletableFuture<Optional<byte[]>> sweep(int slot, byte[] request) {
-            return CompletableFuture.completedFuture(Optional.empty());
+        public CompletableFuture<byte[]> sweep(int slot, byte[] request) {
+            return CompletableFuture.completedFuture(request);
         }
 
         @Override

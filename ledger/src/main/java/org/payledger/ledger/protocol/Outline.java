@@ -1,0 +1,60 @@
+package org.payledger.ledger.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.model.AccountKind;
+
+/**
+ * What a read of a balance needs from an account's home: the sums that it knows, and where to find the rest.
+ *
+ * @param balance like {@code held}, over the home and the frozen parts
+ * @param parts how many there are, the home among them
+ * @param active how many of them must be visited
+ * @param route their stops, encoded, since a gateway may only pass them on
+ */
+public record Outline(AccountKind kind, String currency, Home home, Exact balance, Exact held, int parts, int active,
+        byte[] route) {
+    private static final Codec<Route> ROUTES = Codec.of(Route.class);
+    private static final byte[] NO_ROUTE = new byte[0];
+
+    /** An active part, and the rights that its home has given it. */
+    public record Stop(int shard, int era, Exact given) {
+        public static Stop of(Link link) {
+            return new Stop(link.shard(), link.counters().era(), link.counters().given());
+        }
+
+        /** Whether a part with these counters has received nothing that the home gave only after it was read. */
+        public boolean covers(int partEra, Exact received) {
+            return partEra == era && received.compareTo(given) <= 0;
+        }
+    }
+
+    private record Route(List<Stop> stops) {}
+
+    public static Outline of(HomeView view) {
+        Sums known = view.sums();
+        List<Stop> stops = new ArrayList<>(view.links().size());
+        for (Link link : view.links()) {
+            Link.Frozen frozen = link.frozen();
+            if (frozen == null) {
+                stops.add(Stop.of(link));
+            } else {
+                known = known.plus(frozen.sums());
+            }
+        }
+        return new Outline(view.kind(), view.currency(), view.home(), known.balance(), known.held(),
+                view.links().size() + 1, stops.size(), stops.isEmpty() ? NO_ROUTE : ROUTES.encode(new Route(stops)));
+    }
+
+    public List<Stop> stops() {
+        return route.length == 0 ? List.of() : ROUTES.decode(route).stops;
+    }
+
+    /** With the sums of the active parts added, so that no stop is left. */
+    public Outline completed(Exact activeBalance, Exact activeHeld) {
+        return new Outline(kind, currency, home, balance.add(activeBalance), held.add(activeHeld), parts, active,
+                NO_ROUTE);
+    }
+}

@@ -1,0 +1,109 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Query;
+
+/** What reads may share at a sweeper, and what they may not. */
+final class SweepsTest extends LedgerScript {
+    private final HoldingPort port = new HoldingPort(world.newPort());
+    private final String shop = merchant(0);
+    private final String two = customer(2, 1000);
+    private final String three = customer(3, 1000);
+
+    @BeforeEach
+    void delegateEveryRead() {
+        world.sweepWith(new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4)));
+    }
+
+    @Test
+    void aReadDoesNotShareASweepThatHasBegun() {
+        applied(payment(three, shop, 100, 0));
+        assertThat(readAfterAPaymentWhileHolding(port.holdReply(3, Query.SharesOf.class::isInstance), three))
+                .isEqualTo(101);
+    }
+
+    @Test
+    void aReadDoesNotShareAReadOfTheHomeThatHasBegun() {
+        applied(payment(three, shop, 100, 0));
+        balance(shop);
+        assertThat(readAfterAPaymentWhileHolding(port.holdReply(0, Query.OutlineOf.class::isInstance), two))
+                .isEqualTo(101);
+    }
+
+    @Test
+    void aSweptReadDoesNotHoldADebitWithoutTheCreditThatPaidForIt() {
+        Recorded paid = applied(payment(three, shop, 100, 0));
+        applied(transfer(shop, "funding:USD", 100));
+        CompletableFuture<Runnable> part = port.hold(3, Query.SharesOf.class::isInstance);
+        CompletableFuture<Long> read = read(shop);
+        Runnable release = world.await(part);
+        applied(transfer("funding:USD", shop, 100));
+        notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        release.run();
+        assertThat(world.await(read)).isZero();
+    }
+
+    @Test
+    void aDownShardGetsFewFramesAndDelaysOnlyItsOwnAccounts() {
+        String cafe = merchant(1);
+        applied(payment(three, shop, 100, 0));
+        applied(payment(two, cafe, 7, 0));
+        world.setReachable(3, false);
+        CompletableFuture<Long> stuck = read(shop);
+        for (int sweep = 0; sweep < 6; sweep++) {
+            read(shop);
+            CompletableFuture<Long> unrelated = read(cafe);
+            world.pass(24_000);
+            assertThat(unrelated).isCompletedWithValue(7L);
+        }
+        assertThat(port.frames[3]).isEqualTo(2);
+        assertThatThrownBy(() -> world.await(stuck)).isInstanceOf(Unavailable.class);
+        world.setReachable(3, true);
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    @Test
+    void aBurstOfReadsSharesTheFramesToTheHomeAndToEachPart() {
+        applied(payment(three, shop, 100, 0));
+        balance(shop);
+        List<CompletableFuture<Long>> reads = Stream.generate(() -> read(shop)).limit(500).toList();
+        assertThat(reads).allMatch(read -> world.await(read) == 100);
+        assertThat(port.frames[0]).isBetween(1, 10);
+        assertThat(port.frames[3]).isBetween(2, 3);
+    }
+
+    @Test
+    void anAccountThatHasGoneQuietNoLongerGoesToTheSweeper() {
+        applied(payment(three, shop, 100, 0));
+        balance(shop);
+        sweepAfter(LedgerRules.defaults(1).idleMicros());
+        world.setReachable(3, false);
+        assertThat(List.of(balance(shop), balance(shop))).containsOnly(100L);
+        assertThat(port.frames[0]).isEqualTo(1);
+    }
+
+    private long readAfterAPaymentWhileHolding(CompletableFuture<Runnable> held, String payer) {
+        read(shop);
+        Runnable release = world.await(held);
+        applied(payment(payer, shop, 1, 0));
+        CompletableFuture<Long> read = read(shop);
+        world.pass(10_000);
+        release.run();
+        return world.await(read);
+    }
+
+    private CompletableFuture<Long> read(String id) {
+        return gateway.account(id).thenApply(view -> view.orElseThrow().balance().longValueExact());
+    }
+}
