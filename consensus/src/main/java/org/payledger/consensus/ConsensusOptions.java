@@ -11,10 +11,11 @@ import java.time.Duration;
  *        one under {@code /run}; losing it only slows the next start
  * @param electionTimeout how long a follower waits for a silent leader, at least
  * @param checkpointLogBytes how much a log grows between checkpoints, which bounds the replay after a restart
+ * @param thrifty whether a leader sends at once only to a majority, which saves packets and hides a slow follower later
  */
 public record ConsensusOptions(Path directory, Path witnessDirectory, Duration electionTimeout,
-        long checkpointLogBytes) {
+        long checkpointLogBytes, boolean thrifty) {
     public ConsensusOptions(Path directory, Path witnessDirectory) {
-        this(directory, witnessDirectory, Duration.ofMillis(200), 128L << 20);
+        this(directory, witnessDirectory, Duration.ofMillis(200), 128L << 20, false);
     }
 }

@@ -38,6 +38,7 @@ final class Group implements AutoCloseable {
     /** The nodes that replicas are told hold the group. */
     final List<Integer> hint = new CopyOnWriteArrayList<>();
     long checkpointLogBytes = 1 << 30;
+    boolean thrifty = true;
     private final Path root;
     private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
@@ -107,7 +108,7 @@ final class Group implements AutoCloseable {
     }
 
     private Consensus boot(int node) {
-        var options = new ConsensusOptions(data(node), witness(node), TIMEOUT, checkpointLogBytes);
+        var options = new ConsensusOptions(data(node), witness(node), TIMEOUT, checkpointLogBytes, thrifty);
         return new NodeConsensus(options, network.plug(node),
                 (file, bytes, offset) -> devices.getOrDefault(node, Device.REAL).persist(file, bytes, offset));
     }

@@ -36,6 +36,7 @@ class RandomFaultsTest {
         Random random = new Random(seed);
         try (Group group = new Group(root, seed % 4 == 1 ? 5 : 3)) {
             group.checkpointLogBytes = 48 << 10;
+            group.thrifty = seed % 3 != 0;
             group.hint.forEach(group::start);
             for (int round = 0; round < 12; round++) {
                 group.write(random.nextInt(1, 30));

@@ -13,10 +13,11 @@ import org.payledger.net.Network;
  *
  * @param floor the replica may have forgotten entries up to here, so it helps elect no one whose log ends before it,
  *        itself included
+ * @param thrifty whether a leader sends at once only to a majority
  * @param workers threads that may block
  */
 public record EngineParts(int group, Log log, Checkpoints checkpoints, Download download, Sources sources,
-        Position floor, Duration electionTimeout, Network network, Executor workers, EngineHost host) {
+        Position floor, Duration electionTimeout, boolean thrifty, Network network, Executor workers, EngineHost host) {
     /** Reaches the checkpoints of peers. */
     @FunctionalInterface
     public interface Sources {

@@ -37,14 +37,17 @@ final class Inbox {
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private final AtomicLong leaderCommitIndex = new AtomicLong();
     private final AtomicLong untoldBytes = new AtomicLong();
+    private final long tellNanos;
+    private volatile long toldAtNanos = System.nanoTime();
     private volatile boolean closed;
 
-    Inbox(EngineParts parts, ImpatientNode node, Outbox outbox, LeaderWatch watch, CheckpointAdapter checkpoints,
+    Inbox(EngineParts parts, ImpatientNode node, Outbox outbox, Patience patience, CheckpointAdapter checkpoints,
             LongSupplier appliedIndex) {
         this.parts = parts;
         this.node = node;
         this.outbox = outbox;
-        this.watch = watch;
+        watch = patience.watch;
+        tellNanos = patience.heartbeatNanos() / 2;
         this.checkpoints = checkpoints;
         this.appliedIndex = appliedIndex;
         self = Peers.peer(parts.log().self()).toString();
@@ -98,13 +101,15 @@ final class Inbox {
 
     /**
      * Nobody waits for a follower to apply, and waking its applier costs more than a small entry does. So it is told
-     * what is committed only by heartbeats, and whenever enough has gathered.
+     * what is committed only once or twice in a heartbeat's time, and whenever enough has gathered.
      */
     private AppendEntriesRequest paced(AppendEntriesRequest append) {
-        if (append.getEntriesCount() > 0 && untoldBytes.addAndGet(append.getSerializedSize()) < APPLY_BYTES) {
+        long now = System.nanoTime();
+        if (untoldBytes.addAndGet(append.getData().size()) < APPLY_BYTES && now - toldAtNanos < tellNanos) {
             return append.toBuilder().setCommittedIndex(0).build();
         }
         untoldBytes.set(0);
+        toldAtNanos = now;
         return append;
     }
 

@@ -73,7 +73,7 @@ public final class JRaftEngine implements Engine {
         NodeManager.getInstance().addAddress(self.getEndpoint());
         ImpatientNode starting = new ImpatientNode(name, self);
         node = starting;
-        inbox = new Inbox(parts, starting, outbox, patience.watch, checkpoints,
+        inbox = new Inbox(parts, starting, outbox, patience, checkpoints,
                 () -> Math.max(callbacks.appliedIndex(), appliedIndex.get()));
         readIndex = ReadIndexRequest.newBuilder().setGroupId(name).setServerId(self.toString()).build();
         if (!ScopedValue.where(TimerFactory.PATIENCE, patience).where(RpcFactory.OUTBOX, outbox)
@@ -167,7 +167,7 @@ public final class JRaftEngine implements Engine {
         if (!leads() || !node.getCurrentConf().contains(node.getServerId())) {
             return CompletableFuture.failedFuture(new ConsensusException("this replica does not lead"));
         }
-        node.handleReadIndexRequest(readIndex, new RpcResponseClosureAdapter<ReadIndexResponse>() {
+        var done = new RpcResponseClosureAdapter<ReadIndexResponse>() {
             @Override
             public void run(Status status) {
                 if (status.isOk() && getResponse().getSuccess()) {
@@ -176,7 +176,8 @@ public final class JRaftEngine implements Engine {
                     result.completeExceptionally(new ConsensusException("a majority did not confirm this leader"));
                 }
             }
-        });
+        };
+        ScopedValue.where(Outbox.ROUND, result).run(() -> node.handleReadIndexRequest(readIndex, done));
         return result;
     }
 

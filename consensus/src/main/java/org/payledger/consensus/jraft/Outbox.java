@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.engine.EngineParts;
+import org.payledger.consensus.log.Configuration;
 import org.payledger.net.CallFailed;
 import org.payledger.net.CallFailed.Reason;
 import org.payledger.net.Lane;
@@ -34,7 +35,11 @@ final class Outbox implements RpcClient {
     /** A follower within this many entries of the end is sent its next ones from memory. */
     private static final long NEAR_ENTRIES = 32;
 
+    /** The quorum round that this thread is starting. */
+    static final ScopedValue<CompletableFuture<?>> ROUND = ScopedValue.newInstance();
+
     private final EngineParts parts;
+    private final Dispatch dispatch;
     private final Patience patience;
     private final Prod prod = new Prod(DATA_TIMEOUT_MILLIS + 1_000);
     private volatile long canvassedAtNanos = System.nanoTime();
@@ -43,6 +48,7 @@ final class Outbox implements RpcClient {
     Outbox(EngineParts parts, Patience patience) {
         this.parts = parts;
         this.patience = patience;
+        dispatch = new Dispatch(new Surroundings(), patience.heartbeatNanos(), parts.thrifty());
     }
 
     /** Says whether a node refuses connections or has no running replica. Silence is no answer, and gives false. */
@@ -84,8 +90,7 @@ final class Outbox implements RpcClient {
     private CompletableFuture<Message> send(int node, Message request) {
         if (closed) return CompletableFuture.failedFuture(new RemotingException("the replica has stopped"));
         return switch (request) {
-            case AppendEntriesRequest append when append.getEntriesCount() > 0 || append.hasData() ->
-                call(node, Lane.DATA, request, DATA_TIMEOUT_MILLIS);
+            case AppendEntriesRequest append -> dispatch.submit(append, ROUND.isBound() ? ROUND.get() : null);
             case InstallSnapshotRequest install -> install(node, install);
             case RequestVoteRequest _ when parts.isBelowFloor() ->
                 CompletableFuture.failedFuture(new RemotingException("this replica is not yet fit to stand"));
@@ -159,5 +164,40 @@ final class Outbox implements RpcClient {
     @Override
     public void shutdown() {
         closed = true;
+        dispatch.flush();
+    }
+
+    private final class Surroundings implements Dispatch.Surroundings {
+        @Override
+        public long nanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run).execute(task);
+        }
+
+        @Override
+        public void elsewhere(Runnable task) {
+            parts.workers().execute(task);
+        }
+
+        @Override
+        public Configuration voters() {
+            return parts.checkpoints().configurationWith(parts.log(), Long.MAX_VALUE);
+        }
+
+        @Override
+        public long durableIndex() {
+            return parts.log().lastIndex();
+        }
+
+        @Override
+        public CompletableFuture<Message> send(int node, AppendEntriesRequest request) {
+            return Dispatch.isQuestion(request)
+                    ? call(node, Lane.CONTROL, request, patience.solitudeMillis())
+                    : call(node, Lane.DATA, request, DATA_TIMEOUT_MILLIS);
+        }
     }
 }

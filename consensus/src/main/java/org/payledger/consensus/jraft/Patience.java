@@ -32,6 +32,10 @@ final class Patience {
         return baseMillis;
     }
 
+    long heartbeatNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(baseMillis) / HEARTBEATS_PER_TIMEOUT;
+    }
+
     /** How long a leader may be silent. */
     int silenceMillis() {
         return watch.silenceMillis() + slowDiskMillis();

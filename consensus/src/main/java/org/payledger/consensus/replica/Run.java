@@ -58,7 +58,8 @@ final class Run<A> implements AutoCloseable {
         this.applier = applier;
         parts = new EngineParts(setting.group(), holdings.log(), holdings.checkpoints(),
                 new Download(holdings.checkpoints(), setting.home().leftovers()), setting.neighbours()::checkpointAt,
-                floor, setting.options().electionTimeout(), setting.network(), setting.workers(), applier);
+                floor, setting.options().electionTimeout(), setting.options().thrifty(), setting.network(),
+                setting.workers(), applier);
         engine = new JRaftEngine(parts);
         admissions = new Admissions(setting.group(), engine, holdings, setting.neighbours());
         reads = new Reads(engine, applier, setting.workers(), true);

@@ -46,6 +46,11 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
         return gather().dividedBy(4);
     }
 
+    /** With few cores, a packet to a follower costs a leader more than a second chance at a quick answer gains. */
+    public boolean thrifty() {
+        return CORES <= 2;
+    }
+
     public Duration electionTimeout() {
         return Duration.ofMillis(requireNonNullElse(electionTimeoutMs, 200));
     }

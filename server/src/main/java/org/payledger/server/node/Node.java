@@ -115,7 +115,7 @@ public final class Node implements AutoCloseable {
         network.listen(config.peerListen().resolve());
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
-                tuning.electionTimeout(), tuning.checkpointLogBytes()), network);
+                tuning.electionTimeout(), tuning.checkpointLogBytes(), tuning.thrifty()), network);
         hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 tuning.gather(), registry));
