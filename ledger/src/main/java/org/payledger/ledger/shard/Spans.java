@@ -2,7 +2,10 @@ package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
@@ -36,14 +39,17 @@ final class Spans {
 
     /** Applies the openings and counters among a command's aids, in the same log record as the command itself. */
     void admit(List<Aid> aids) {
-        for (Aid aid : aids) {
+        for (int i = 0; i < aids.size(); i++) {
+            Aid aid = aids.get(i);
             Account account = book.find(aid.account());
             switch (aid) {
                 case Aid.Opening opening -> {
                     if (opening.shard() == territory.shard) open(account, opening);
                 }
-                case Aid.Yield yielded -> {
-                    if (account != null && account.isHome()) receive(account, yielded.shard(), yielded.counters());
+                case Aid.Yield _ -> {
+                    List<Aid.Yield> yields = yieldsFrom(aids, i);
+                    if (account != null && account.isHome()) receive(account, yields);
+                    i += yields.size() - 1;
                 }
                 case Aid.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
@@ -200,13 +206,32 @@ final class Spans {
 
     /** On a home: takes in a part's counters, and returns its link. */
     private @Nullable Link receive(Account home, int shard, Counters part) {
-        Link link = book.link(home, shard);
-        if (link == null) return null;
-        Exact due = link.counters().dueFrom(part);
-        if (due.signum() == 0) return link;
-        Link received = link.with(link.counters().receive(due));
-        book.setLink(home, received);
-        return received;
+        return receive(home, List.of(new Aid.Yield(home.id, shard, part))).get(shard);
+    }
+
+    /** Reads and stores the span once, since a gather brings a yield for each of its links. Returns them by shard. */
+    private Map<Integer, Link> receive(Account home, List<Aid.Yield> yields) {
+        SequencedMap<Integer, Link> links = new LinkedHashMap<>();
+        book.links(home).forEach(link -> links.put(link.shard(), link));
+        boolean changed = false;
+        for (Aid.Yield yielded : yields) {
+            Link link = links.get(yielded.shard());
+            if (link == null) continue;
+            Exact due = link.counters().dueFrom(yielded.counters());
+            if (due.signum() == 0) continue;
+            // The order is stored, so replay depends on it: a changed link goes last.
+            links.putLast(link.shard(), link.with(link.counters().receive(due)));
+            changed = true;
+        }
+        if (changed) book.setLinks(home, List.copyOf(links.values()));
+        return links;
+    }
+
+    /** The yields for one account that follow one another from this aid on. */
+    private static List<Aid.Yield> yieldsFrom(List<Aid> aids, int first) {
+        return aids.subList(first, aids.size()).stream()
+                .takeWhile(aid -> aid instanceof Aid.Yield && aid.account().equals(aids.get(first).account()))
+                .map(Aid.Yield.class::cast).toList();
     }
 
     /** The lowest bound among the aids. */

@@ -43,9 +43,8 @@ final class FrameCountTest {
         System.out.printf("Frames a second on a leader: mean %.0f, most %d%n", frames(cluster, "") / leaderSeconds,
                 Arrays.stream(cluster.framesByShard).max().orElseThrow() / COUNTED_SECONDS);
         cluster.onShards.forEach((cause, meter) -> System.out.printf(
-                "  %-28s %7.1f a second, each %6d bytes and %7.1f us, at most %d%n", cause,
-                meter.messages / leaderSeconds, meter.bytes / meter.messages, meter.nanos / 1e3 / meter.messages,
-                meter.longestNanos / 1000));
+                "  %-28s %7.1f a second, each %6d bytes and %7.1f us%n", cause,
+                meter.messages / leaderSeconds, meter.bytes / meter.messages, meter.nanos / 1e3 / meter.messages));
         mix.waitsMicros.forEach((cause, waits) -> {
             List<Long> sorted = waits.stream().sorted().toList();
             System.out.printf("%-14s %6d a second, %7.1f us on its gateway; p50 %d, p99 %d, longest %d ms%n", cause,

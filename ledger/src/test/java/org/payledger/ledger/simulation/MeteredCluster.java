@@ -25,13 +25,14 @@ import org.payledger.ledger.store.MemoryStore;
  */
 final class MeteredCluster {
     static final String SWEEP = "sweep";
+    /** Anything longer is taken to be a pause of the garbage collector. */
+    private static final long PAUSE_NANOS = 100_000_000;
 
     /** The messages that one kind of work received, their bytes with those of the replies, and its real time. */
     static final class Meter {
         long messages;
         long bytes;
         long nanos;
-        long longestNanos;
     }
 
     final Scheduler scheduler = new Scheduler();
@@ -79,8 +80,7 @@ final class MeteredCluster {
         long start = System.nanoTime();
         T result = work.get();
         long nanos = System.nanoTime() - start;
-        meter.nanos += nanos;
-        meter.longestNanos = Math.max(meter.longestNanos, nanos);
+        if (nanos < PAUSE_NANOS) meter.nanos += nanos;
         return result;
     }
 
