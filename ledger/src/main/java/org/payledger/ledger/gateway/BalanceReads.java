@@ -39,7 +39,7 @@ final class BalanceReads {
     private final Sweeps sweeps;
     /** The wide accounts that were last read here, the latest last. */
     private final SequencedSet<String> wide = new LinkedHashSet<>();
-    /** The accounts whose homes this sweeper is reading. */
+    /** The accounts of which {@link #sharedOutline} has a read under way. */
     private final Set<String> outlining = new HashSet<>();
     private final Map<String, CompletableFuture<Optional<Outline>>> nextOutlines = new HashMap<>();
 
@@ -61,7 +61,7 @@ final class BalanceReads {
         return (request.outline == null ? sharedOutline(id) : completedFuture(Optional.of(request.outline)))
                 .thenCompose(outline -> outline.isEmpty() || outline.get().active() == 0
                         ? completedFuture(outline)
-                        : sweeps.complete(id, outline.get()))
+                        : complete(id, outline.get(), sweeps.collect(id, outline.get())))
                 .thenApply(completed -> ANSWERS.encode(new Answer(calls.clock(), completed.orElse(null))));
     }
 
@@ -95,8 +95,21 @@ final class BalanceReads {
 
     private CompletableFuture<Optional<Outline>> visit(String id, Outline outline) {
         Tally tally = new Tally(id, outline);
-        tally.visits.forEach(visit -> Tally.read(calls, visit.stop().shard(), List.of(visit)));
-        return tally.complete(outline);
+        tally.stops.forEach(stop -> Tally.read(calls, stop.shard(), List.of(tally)));
+        return complete(id, outline, tally.collected);
+    }
+
+    /**
+     * If the home gave rights after it was read, it is usually enough to read it alone again. A busy merchant's home
+     * does so too often for a whole sweep each time.
+     */
+    private CompletableFuture<Optional<Outline>> complete(String id, Outline first, CompletableFuture<Tally> parts) {
+        return parts.thenCompose(tally -> {
+            Optional<Outline> completed = tally.complete(first);
+            return completed.isPresent()
+                    ? completedFuture(completed)
+                    : sharedOutline(id).thenApply(second -> second.flatMap(tally::complete));
+        });
     }
 
     private CompletableFuture<Optional<Outline>> delegate(String id, @Nullable Outline outline) {

@@ -7,7 +7,6 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
-import org.payledger.ledger.protocol.Outline;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.protocol.Sums;
 
@@ -64,8 +63,7 @@ record SpanView(HomeView home, List<Visited> parts) {
 
     /** Whether no part may have spent rights that the home gave only after it was read. */
     boolean coherent() {
-        return parts.stream()
-                .allMatch(part -> Outline.Stop.of(part.link).covers(part.counters.era(), part.counters.received()));
+        return parts.stream().allMatch(part -> part.link.counters().agreeWith(part.counters));
     }
 
     List<SubAccount> subAccounts() {

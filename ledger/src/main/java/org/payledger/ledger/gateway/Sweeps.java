@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.protocol.Outline;
 
@@ -26,7 +25,7 @@ final class Sweeps {
     private record Key(String account, ByteBuffer route) {}
 
     private static final class Queue {
-        List<Tally.Visit> visits = new ArrayList<>();
+        List<Tally> tallies = new ArrayList<>();
         int unanswered;
     }
 
@@ -40,21 +39,21 @@ final class Sweeps {
         this.calls = calls;
     }
 
-    /** See {@link Tally#complete}. */
-    CompletableFuture<Optional<Outline>> complete(String account, Outline outline) {
+    /** Collects the parts that an outline names. */
+    CompletableFuture<Tally> collect(String account, Outline outline) {
         Tally tally = unstarted.computeIfAbsent(new Key(account, ByteBuffer.wrap(outline.route())),
                 _ -> enqueue(new Tally(account, outline)));
         if (!resting) calls.soon(this::sweep);
         resting = true;
-        return tally.complete(outline);
+        return tally.collected;
     }
 
     private Tally enqueue(Tally tally) {
-        for (Tally.Visit visit : tally.visits) {
-            while (queues.size() <= visit.stop().shard()) {
+        for (Outline.Stop stop : tally.stops) {
+            while (queues.size() <= stop.shard()) {
                 queues.add(new Queue());
             }
-            queues.get(visit.stop().shard()).visits.add(visit);
+            queues.get(stop.shard()).tallies.add(tally);
         }
         return tally;
     }
@@ -64,7 +63,7 @@ final class Sweeps {
         resting = false;
         for (int shard = 0; shard < queues.size(); shard++) {
             Queue queue = queues.get(shard);
-            if (queue.visits.isEmpty()) continue;
+            if (queue.tallies.isEmpty()) continue;
             resting = true;
             if (queue.unanswered < MAX_UNANSWERED) send(shard, queue);
         }
@@ -74,8 +73,8 @@ final class Sweeps {
     }
 
     private void send(int shard, Queue queue) {
-        List<Tally.Visit> due = queue.visits;
-        queue.visits = new ArrayList<>();
+        List<Tally> due = queue.tallies;
+        queue.tallies = new ArrayList<>();
         for (int from = 0; from < due.size(); from += MAX_ACCOUNTS) {
             queue.unanswered++;
             Tally.read(calls, shard, due.subList(from, Math.min(due.size(), from + MAX_ACCOUNTS)))

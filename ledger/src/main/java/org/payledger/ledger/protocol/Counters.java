@@ -23,6 +23,11 @@ public record Counters(int era, Exact given, Exact received) {
         return era == other.era ? other.given.subtract(received).max(Exact.ZERO) : Exact.ZERO;
     }
 
+    /** Whether neither side has received more than the other has given, as may seem so if they were read apart. */
+    public boolean agreeWith(Counters other) {
+        return era == other.era && received.compareTo(other.given) <= 0 && other.received.compareTo(given) <= 0;
+    }
+
     /** The same counters as the other side holds them when nothing is on its way. */
     public Counters mirrored() {
         return new Counters(era, /* given= */ received, /* received= */ given);

@@ -19,17 +19,8 @@ public record Outline(AccountKind kind, String currency, Home home, Exact balanc
     private static final Codec<Route> ROUTES = Codec.of(Route.class);
     private static final byte[] NO_ROUTE = new byte[0];
 
-    /** An active part, and the rights that its home has given it. */
-    public record Stop(int shard, int era, Exact given) {
-        public static Stop of(Link link) {
-            return new Stop(link.shard(), link.counters().era(), link.counters().given());
-        }
-
-        /** Whether a part with these counters has received nothing that the home gave only after it was read. */
-        public boolean covers(int partEra, Exact received) {
-            return partEra == era && received.compareTo(given) <= 0;
-        }
-    }
+    /** An active part, with its home's side of their counters. */
+    public record Stop(int shard, Counters counters) {}
 
     private record Route(List<Stop> stops) {}
 
@@ -39,7 +30,7 @@ public record Outline(AccountKind kind, String currency, Home home, Exact balanc
         for (Link link : view.links()) {
             Link.Frozen frozen = link.frozen();
             if (frozen == null) {
-                stops.add(Stop.of(link));
+                stops.add(new Stop(link.shard(), link.counters()));
             } else {
                 known = known.plus(frozen.sums());
             }

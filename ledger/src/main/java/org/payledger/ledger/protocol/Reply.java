@@ -94,11 +94,7 @@ public sealed interface Reply {
     @Tag(61)
     record Shares(List<Share> shares) implements Reply {
         /** What a read of a balance needs from a {@link Part}. */
-        public record Share(Exact balance, Exact held, int era, Exact received) {
-            public static Share of(Part part) {
-                return new Share(part.sums.balance(), part.sums.held(), part.counters.era(), part.counters.received());
-            }
-        }
+        public record Share(Exact balance, Exact held, Counters counters) {}
     }
 
     @Tag(18)

@@ -157,7 +157,8 @@ final class Spans {
     Reply shares(List<String> ids) {
         List<Reply.Shares.Share> shares = new ArrayList<>(ids.size());
         for (String id : ids) {
-            shares.add(Reply.Shares.Share.of(part(id)));
+            Reply.Part part = part(id);
+            shares.add(new Reply.Shares.Share(part.sums().balance(), part.sums().held(), part.counters()));
         }
         return new Reply.Shares(shares);
     }

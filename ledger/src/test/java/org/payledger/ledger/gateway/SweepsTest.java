@@ -52,6 +52,22 @@ final class SweepsTest extends LedgerScript {
         notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 100);
         release.run();
         assertThat(world.await(read)).isZero();
+        assertThat(port.frames[3]).as("only the home is read again").isEqualTo(1);
+    }
+
+    @Test
+    void aHomeThatIsReadAgainDoesNotBringAPayoutWithoutTheCreditThatPaidForIt() {
+        Recorded paid = applied(payment(three, shop, 100, 0));
+        applied(payment(two, shop, 1, 0));
+        applied(transfer(shop, "funding:USD", 101));
+        CompletableFuture<Runnable> part = port.hold(3, Query.SharesOf.class::isInstance);
+        CompletableFuture<Long> read = read(shop);
+        Runnable release = world.await(part);
+        applied(payment(two, shop, 150, 0));
+        notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        applied(transfer(shop, "funding:USD", 50));
+        release.run();
+        assertThat(world.await(read)).isZero();
     }
 
     @Test
