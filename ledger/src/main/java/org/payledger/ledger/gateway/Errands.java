@@ -32,9 +32,11 @@ final class Errands {
 
     private final Calls calls;
     private final Gathers gathers;
+    private final Invitations invitations;
 
-    Errands(Calls calls, SpanReads spans) {
+    Errands(Calls calls, SpanReads spans, Invitations invitations) {
         this.calls = calls;
+        this.invitations = invitations;
         gathers = new Gathers(calls, spans);
     }
 
@@ -47,7 +49,13 @@ final class Errands {
      * @param wanted whether the caller still waits
      */
     CompletableFuture<Reply> run(Function<List<Aid>, CompletableFuture<Reply>> send, BooleanSupplier wanted) {
-        return send.apply(List.of()).thenCompose(reply -> isObstacle(reply)
+        return finish(send.apply(List.of()), send, wanted);
+    }
+
+    /** Like {@link #run}, for a command that has been sent once. */
+    CompletableFuture<Reply> finish(CompletableFuture<Reply> first, Function<List<Aid>, CompletableFuture<Reply>> send,
+            BooleanSupplier wanted) {
+        return first.thenCompose(reply -> isObstacle(reply)
                 ? new Errand(wanted).overcome(reply, send, List.of(), 0)
                 : completedFuture(reply));
     }
@@ -88,13 +96,20 @@ final class Errands {
         private CompletableFuture<List<List<Aid>>> fetch(Reply obstacle) {
             return switch (obstacle) {
                 case Reply.Unopened(int shard, List<String> accounts) -> Futures.all(accounts,
-                        account -> calls.writeHome(account, new Command.Join(account, shard)).thenApply(Errands::aids));
+                        account -> join(account, shard));
                 case Reply.Lacking(int shard, List<Need> needs) -> Futures.all(needs, need -> {
                     HomeView home = need.home();
                     return home != null ? gather(need, home) : ask(shard, need);
                 });
                 default -> completedFuture(List.of());
             };
+        }
+
+        private CompletableFuture<List<Aid>> join(String account, int shard) {
+            return calls.writeHome(account, new Command.Join(account, shard)).thenApply(reply -> {
+                if (reply instanceof Reply.Aided(Aid.Opening _)) invitations.wasClosed(account);
+                return aids(reply);
+            });
         }
 
         /** For a part that is not the home: asks the home, which may itself need a gather. */

@@ -53,8 +53,9 @@ public final class Gateway {
         calls = new Calls(port, map);
         spans = new SpanReads(calls);
         reads = new BalanceReads(port, calls, spans);
-        errands = new Errands(calls, spans);
-        keyed = new KeyedRequests(calls, errands);
+        Invitations invitations = new Invitations(calls, rules.idleMicros());
+        errands = new Errands(calls, spans, invitations);
+        keyed = new KeyedRequests(calls, errands, invitations);
         snapshots = new Snapshots(calls, spans);
         statements = new Statements(calls, spans, snapshots);
         listings = new Listings(calls);

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.gateway.Invitations.Invitation;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
@@ -22,6 +25,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -32,26 +36,30 @@ final class KeyedRequests {
 
     private final Calls calls;
     private final Errands errands;
+    private final Invitations invitations;
     private final MessageDigest sha256 = Hashes.sha256();
 
-    KeyedRequests(Calls calls, Errands errands) {
+    KeyedRequests(Calls calls, Errands errands, Invitations invitations) {
         this.calls = calls;
         this.errands = errands;
+        this.invitations = invitations;
     }
 
     CompletableFuture<Outcome<Recorded>> submit(String text, Order order, boolean repeated, BooleanSupplier wanted) {
         KeyHash key = KeyHash.of(sha256, text);
         Digest fingerprint = Digest.of(sha256, ORDERS.encode(order));
         int executor = executor(order);
-        return calls.atOwner(key.slot(),
+        CompletableFuture<Reply> claimed = calls.atOwner(key.slot(),
                 shard -> {
                     Command claim = new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null);
                     return repeated ? calls.write(shard, claim) : calls.start(shard, claim);
-                })
-                .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                        ? executeOrRenew(key, fingerprint, claim, order, wanted)
-                        : completedFuture(reply))
-                .thenApply(reply -> switch (reply) {
+                });
+        Invitation invitation = repeated ? null : invitations.consider(order, executor);
+        CompletableFuture<Reply> ended = claimed.thenCompose(reply -> reply instanceof Reply.Claimed claim
+                ? executeOrRenew(key, fingerprint, claim, order, invitation, wanted)
+                : completedFuture(reply));
+        if (invitation != null) ended.whenComplete((_, _) -> invitation.close());
+        return ended.thenApply(reply -> switch (reply) {
                     case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
                     case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
                     case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
@@ -93,23 +101,24 @@ final class KeyedRequests {
     }
 
     private CompletableFuture<Reply> executeOrRenew(KeyHash key, Digest fingerprint, Reply.Claimed claim, Order order,
-            BooleanSupplier wanted) {
-        return execute(key, claim, order, wanted).thenCompose(reply -> {
+            @Nullable Invitation invitation, BooleanSupplier wanted) {
+        return execute(key, claim, order, invitation, wanted).thenCompose(reply -> {
             if (!(reply instanceof Reply.Lapsed)) return completedFuture(reply);
             Command renew = new Command.Renew(new Command.ClaimKey(key, fingerprint, claim.shard(), null),
                     claim.time());
             return calls.atOwner(key.slot(), shard -> calls.write(shard, renew)).thenCompose(
                     next -> next instanceof Reply.Claimed renewed
-                            ? execute(key, renewed, order, wanted)
+                            ? execute(key, renewed, order, null, wanted)
                             : completedFuture(next));
         });
     }
 
     private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order,
-            BooleanSupplier wanted) {
+            @Nullable Invitation invitation, BooleanSupplier wanted) {
+        Function<List<Aid>, CompletableFuture<Reply>> send = aids -> calls.write(claim.shard(),
+                new Command.Execute(key, claim.time(), order, claim.early(), aids));
         CompletableFuture<Reply> result = errands
-                .run(aids -> calls.write(claim.shard(),
-                        new Command.Execute(key, claim.time(), order, claim.early(), aids)), wanted);
+                .finish(invitation == null ? send.apply(List.of()) : invitation.accompany(claim.shard(), send), send, wanted);
         if (!claim.early().isEmpty()) {
             // Only tidying: if this is lost, the janitor delivers the facts again.
             result.thenAccept(reply -> {

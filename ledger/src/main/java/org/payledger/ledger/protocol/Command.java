@@ -119,4 +119,12 @@ public sealed interface Command {
     /** Step 1 again, after the claim of this time has {@linkplain Reply.Lapsed lapsed}. It is renewed or refused. */
     @Tag(52)
     record Renew(ClaimKey claim, long lapsedTime) implements Command {}
+
+    /** To a home: like {@link Join}, but for a part that may be open already, in which case it changes nothing. */
+    @Tag(53)
+    record Invite(String account, int shard) implements Command {}
+
+    /** To a part: brings an opening that no other command did. */
+    @Tag(54)
+    record Open(Aid.Opening opening) implements Command {}
 }

@@ -72,6 +72,10 @@ public sealed interface Reply {
     @Tag(13)
     record Aided(Aid aid) implements Reply {}
 
+    /** @param added whether the shard was not among the account's active parts before */
+    @Tag(80)
+    record Invited(Aid.Opening opening, boolean added, int activeLinks) implements Reply {}
+
     /** The fact is durable, and waits for its payment. */
     @Tag(14)
     record Kept() implements Reply {}

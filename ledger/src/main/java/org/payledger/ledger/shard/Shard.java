@@ -207,6 +207,11 @@ public final class Shard {
                 yield Reply.OK;
             }
             case Command.Join(String account, int shard) -> territory.asHome(account, () -> spans.join(account, shard));
+            case Command.Invite(String id, int shard) -> territory.asHome(id, () -> spans.invite(id, shard));
+            case Command.Open(Aid.Opening opening) -> {
+                spans.admit(List.of(opening));
+                yield Reply.OK;
+            }
             case Command.Gather gather -> spans.gather(gather);
             case Command.Ask ask -> territory.asHome(ask.need().account(), () -> spans.ask(ask));
             case Command.Repay repay -> territory.asHome(repay.account(), () -> spans.repay(repay));

@@ -64,13 +64,17 @@ final class Spans {
         Account home = book.findOrBuiltIn(id);
         if (home == null) return new Reply.Aided(new Aid.Unknown(id));
         if (shard == territory.shard) return Reply.LATER;
-        Link old = book.link(home, shard);
-        Link link = old == null
-                ? new Link(shard, 1, Counters.ZERO, null)
-                : new Link(shard, old.epoch() + 1, old.counters(), null);
-        book.setLink(home, link);
-        return new Reply.Aided(
-                new Aid.Opening(id, shard, home.kind, home.currency, link.counters().era(), link.epoch()));
+        return new Reply.Aided(opening(home, nextEpoch(home, shard, book.link(home, shard))));
+    }
+
+    /** For an active link, this only repeats the opening that was given before, which a retiring part ignores. */
+    Reply invite(String id, int shard) {
+        Account home = book.find(id);
+        if (home == null || shard == territory.shard) return Reply.ABSENT;
+        Link link = book.link(home, shard);
+        Link active = link != null && link.frozen() == null ? link : null;
+        return new Reply.Invited(opening(home, active != null ? active : nextEpoch(home, shard, link)), active == null,
+                home.atHome().activeLinks());
     }
 
     Reply gather(Command.Gather gather) {
@@ -193,6 +197,18 @@ final class Spans {
                 && (row.kind() == AccountKind.CUSTOMER || row.kind() == AccountKind.MERCHANT)
                 && row.sums().held().signum() == 0
                 && header.clock - Math.max(away.since(), row.lastTime()) > rules.idleMicros();
+    }
+
+    private Link nextEpoch(Account home, int shard, @Nullable Link old) {
+        Link link = old == null
+                ? new Link(shard, 1, Counters.ZERO, null)
+                : new Link(shard, old.epoch() + 1, old.counters(), null);
+        book.setLink(home, link);
+        return link;
+    }
+
+    private static Aid.Opening opening(Account home, Link link) {
+        return new Aid.Opening(home.id, link.shard(), home.kind, home.currency, link.counters().era(), link.epoch());
     }
 
     private void open(@Nullable Account part, Aid.Opening opening) {
