@@ -28,7 +28,6 @@ final class Invitations {
     /** A payee gets no invitations once this many in a row were needless, or one found it open nearly everywhere. */
     private static final int TRUSTED = 5;
     private static final int NEARLY_ALL_PERCENT = 95;
-    private static final String POLICY = System.getProperty("invitations", "span");
 
     private final Calls calls;
     private final Scores needless;
@@ -44,21 +43,15 @@ final class Invitations {
     /** Notes that some shard had no open part of an account. */
     void wasClosed(String account) {
         credit = Math.min(MAX_CREDIT, credit + CREDIT_PER_OPENING);
-        if (!POLICY.startsWith("seen")) needless.set(account, 0, calls.clock());
+        needless.set(account, 0, calls.clock());
     }
 
     /** Sends an invitation if the shard may well lack a part of the order's payee. */
     @Nullable
     Invitation consider(Order order, int shard) {
-        if (POLICY.equals("never")) return null;
-        if (!POLICY.equals("span")) credit = MAX_CREDIT;
         String payee = credit == 0 ? null : payee(order);
         if (payee == null) return null;
-        if (POLICY.startsWith("seen")) {
-            int seen = needless.get(payee, calls.clock());
-            needless.set(payee, Math.min(9, seen + 1), calls.clock());
-            if (seen >= POLICY.charAt(4) - '0') return null;
-        } else if (!POLICY.equals("always") && needless.get(payee, calls.clock()) >= TRUSTED) {
+        if (needless.get(payee, calls.clock()) >= TRUSTED) {
             needless.set(payee, TRUSTED, calls.clock());
             return null;
         }
@@ -83,7 +76,7 @@ final class Invitations {
         String payee = invited.opening().account();
         if (invited.added()) {
             wasClosed(payee);
-        } else if (!POLICY.startsWith("seen")) {
+        } else {
             boolean wide = 100 * (invited.activeLinks() + 1) >= NEARLY_ALL_PERCENT * calls.shards();
             int score = wide ? TRUSTED : Math.min(TRUSTED, needless.get(payee, calls.clock()) + 1);
             needless.set(payee, score, calls.clock());

@@ -60,11 +60,11 @@ final class KeyedRequests {
                 : completedFuture(reply));
         if (invitation != null) ended.whenComplete((_, _) -> invitation.close());
         return ended.thenApply(reply -> switch (reply) {
-                    case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
-                    case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
-                    case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
-                    default -> throw expiring();
-                });
+            case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
+            case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
+            case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
+            default -> throw expiring();
+        });
     }
 
     CompletableFuture<Optional<Outcome<Tracked>>> find(String text) {
@@ -118,7 +118,8 @@ final class KeyedRequests {
         Function<List<Aid>, CompletableFuture<Reply>> send = aids -> calls.write(claim.shard(),
                 new Command.Execute(key, claim.time(), order, claim.early(), aids));
         CompletableFuture<Reply> result = errands
-                .finish(invitation == null ? send.apply(List.of()) : invitation.accompany(claim.shard(), send), send, wanted);
+                .finish(invitation == null ? send.apply(List.of()) : invitation.accompany(claim.shard(), send), send,
+                        wanted);
         if (!claim.early().isEmpty()) {
             // Only tidying: if this is lost, the janitor delivers the facts again.
             result.thenAccept(reply -> {

@@ -5,7 +5,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
@@ -70,6 +74,17 @@ final class SimulatedShard {
 
     int entries() {
         return log.size();
+    }
+
+    /** Every command in the log. */
+    Stream<Command> commands() {
+        return log.stream().flatMap(entry -> entry.frames.stream()).mapMulti((frame, commands) -> {
+            Decoder in = new Decoder(frame);
+            Frames.open(in);
+            while (in.hasMore()) {
+                commands.accept(Frames.COMMANDS.read(in));
+            }
+        });
     }
 
     /** A forced quorum: the only replica left has just the first entries of the log. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.protocol.Command;
 
 /** Choose the seeds with {@code -Dsimulation.from=N -Dsimulation.seeds=COUNT}. */
 final class SimulationTest {
@@ -28,6 +29,13 @@ final class SimulationTest {
         assertThat(LongStream.range(0, 50).mapToObj(SimulationTest::run).flatMap(done -> done.truth.steps.stream())
                 .<Class<?>>map(step -> step.recorded().cause().getClass()).distinct())
                 .containsExactlyInAnyOrder(Cause.class.getPermittedSubclasses());
+    }
+
+    @Test
+    void reachesEveryWayOfOpeningAPart() {
+        assertThat(LongStream.range(0, 50).mapToObj(SimulationTest::run).flatMap(done -> done.world.shards.stream())
+                .flatMap(SimulatedShard::commands).<Class<?>>map(Command::getClass).distinct())
+                .contains(Command.Join.class, Command.Invite.class, Command.Open.class);
     }
 
     private static Simulation run(long seed) {
