@@ -1,8 +1,6 @@
 package org.payledger.ledger.shard;
 
-import java.util.BitSet;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Reply;
 
 /**
@@ -14,17 +12,21 @@ import org.payledger.ledger.protocol.Reply;
 final class Resends {
     /** The id of a frame that is never delivered twice. */
     static final long NO_ID = 0;
-    private static final int FRAMES = 16_384;
+    private static final int WAYS = 8;
+    private static final int SETS = 1 << 12;
 
-    private final LinkedHashMap<Long, BitSet> firsts = new LinkedHashMap<>();
-    private @Nullable BitSet current;
+    /**
+     * Each place holds a key, which names 64 calls of a frame, and a bit for each of them. A key hashes to a set of
+     * places, whose newest comes first. A map of objects would be most of what each young collection copies.
+     */
+    private final long[] keys = new long[SETS * WAYS];
+    private final long[] firsts = new long[SETS * WAYS];
     private long id;
     private int call;
 
     void begin(long deliveryId) {
         id = deliveryId;
         call = -1;
-        current = firsts.get(deliveryId);
     }
 
     /** Takes the reply to the frame's next call, and returns it as its caller should see it. */
@@ -40,13 +42,20 @@ final class Resends {
 
     /** Notes a first answer, or says whether a replay is of this very call's. */
     private boolean isOwn(boolean replayed) {
-        if (replayed || id == NO_ID) return current != null && current.get(call);
-        if (current == null) {
-            current = new BitSet();
-            firsts.put(id, current);
-            if (firsts.size() > FRAMES) firsts.pollFirstEntry();
+        if (id == NO_ID) return false;
+        long key = Hashes.mix(id) + call / Long.SIZE;
+        long bit = 1L << call % Long.SIZE;
+        int set = (int) (key & (SETS - 1)) * WAYS;
+        for (int place = set; place < set + WAYS; place++) {
+            if (keys[place] != key) continue;
+            if (!replayed) firsts[place] |= bit;
+            return replayed && (firsts[place] & bit) != 0;
         }
-        current.set(call);
+        if (replayed) return false;
+        System.arraycopy(keys, set, keys, set + 1, WAYS - 1);
+        System.arraycopy(firsts, set, firsts, set + 1, WAYS - 1);
+        keys[set] = key;
+        firsts[set] = bit;
         return false;
     }
 }

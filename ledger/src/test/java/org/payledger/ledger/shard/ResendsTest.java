@@ -2,7 +2,9 @@ package org.payledger.ledger.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.protocol.Reply;
@@ -25,6 +27,16 @@ class ResendsTest {
         deliver(Resends.NO_ID, FIRST);
         assertThat(deliver(8, REPLAY)).containsExactly(REPLAY);
         assertThat(deliver(Resends.NO_ID, REPLAY)).containsExactly(REPLAY);
+    }
+
+    @Test
+    void remembersEveryCallOfTheLatestLargeFrames() {
+        Reply[] mixed = IntStream.range(0, 1000).mapToObj(call -> call % 3 == 0 ? FIRST : REPLAY).toArray(Reply[]::new);
+        Reply[] replays = Collections.nCopies(mixed.length, REPLAY).toArray(Reply[]::new);
+        for (int id = 1; id <= 200; id++)
+            deliver(id, mixed);
+        for (int id = 1; id <= 200; id++)
+            assertThat(deliver(id, replays)).isEqualTo(List.of(mixed));
     }
 
     @Test
