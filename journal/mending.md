@@ -19,5 +19,22 @@ stays frozen only if the part agrees in every figure; thawing one wrongly costs 
 `ForcedQuorumTest` cuts logs at random and compares every account with the surviving entries. One seed in eight of the main
 simulation mends again and again with nothing lost, to show that late and repeated steps are harmless.
 
-**Not mended.** A lost claim whose payment survives: a result does not hold its key's slot or fingerprint, so the claim cannot
-be rebuilt, and `verify` names the payment instead. Lost steps of a move of slots.
+## Lost claims
+
+A claim could be lost while its payment survived on another shard, so a client's ordinary retry paid again. This was first
+left to `verify`, on the wrong guess that a claim cannot be rebuilt since a result holds neither its key's slot nor its
+fingerprint. But the order can be read back from its transaction, and the slot is the digest's or a named account's.
+
+| Option | Why not |
+|---|---|
+| Store the slot and fingerprint in each result | 18 more bytes on 106, for every payment of every cluster |
+| A rebuilt claim that matches any body | Another body would get a replay, and not 422 |
+| Rebuild in the background, as for accounts | Clients are retrying at the moment that the shard returns |
+| **Make no claim until the other shards' later results have been read** | Chosen |
+
+Log entries carry the count of forced quorums, so the first one after a force fixes the time of the last that survived, on
+every replica and across crashes. Results are stored in order of claim time, so the search reads only what came later.
+`LostClaimsTest` covers each kind of order, and `ForcedQuorumTest` sends every key again. Both fail without the change.
+
+**Not mended.** A key whose tag names no account of its transaction. A second step that a node holds back from before the
+failure until after the search. Lost steps of a move of slots.

@@ -138,6 +138,9 @@ final class Calls {
 
     private CompletableFuture<Reply> follow(int shard, IntFunction<CompletableFuture<Reply>> call, int hops) {
         return call.apply(shard).thenCompose(reply -> {
+            if (reply instanceof Reply.Doubting) {
+                throw new Unavailable("shard " + shard + " is recovering its keys after a forced quorum", false);
+            }
             if (!(reply instanceof Reply.Moved moved)) return completedFuture(reply);
             if (hops == MAX_HOPS) throw new Unavailable("the slot is moving between shards", false);
             return pause(hops).thenCompose(_ -> follow(moved.shard(), call, hops + 1));

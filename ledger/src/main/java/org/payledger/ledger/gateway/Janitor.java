@@ -55,23 +55,27 @@ public final class Janitor {
     private final int shard;
     private final List<Chore> chores;
     private @Nullable Mender mender;
+    private int forcedQuorums;
 
     public Janitor(Gateway gateway, int shard) {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;
+        Reclaimer reclaimer = new Reclaimer(calls, shard);
         chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),
                 new Chore(cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(this::deliverParked),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
+                new Chore(cursor -> reclaimer.run(forcedQuorums).thenApply(_ -> cursor)),
                 new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)));
     }
 
-    /** Says how often the shard's quorum has been forced. Later runs mend its accounts once for each new count. */
+    /** Says how often the shard's quorum has been forced. Later runs mend its keys and accounts after each time. */
     public void noteForcedQuorums(int count) {
-        if (mender == null || !mender.isFor(count)) mender = new Mender(calls, gateway.spans, shard, count);
+        if (mender == null || count != forcedQuorums) mender = new Mender(calls, gateway.spans, shard, count);
+        forcedQuorums = count;
     }
 
     public void run() {

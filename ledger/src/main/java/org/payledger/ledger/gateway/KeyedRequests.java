@@ -10,12 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Invitations.Invitation;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
@@ -32,8 +32,6 @@ import org.payledger.ledger.protocol.Reply;
 
 /** Whatever goes by idempotency key: first to the key's shard, then to the shard that its claim names. */
 final class KeyedRequests {
-    private static final Codec<Order> ORDERS = Codec.of(Order.class);
-
     private final Calls calls;
     private final Errands errands;
     private final Invitations invitations;
@@ -47,7 +45,7 @@ final class KeyedRequests {
 
     CompletableFuture<Outcome<Recorded>> submit(String text, Order order, boolean repeated, BooleanSupplier wanted) {
         KeyHash key = KeyHash.of(sha256, text);
-        Digest fingerprint = Digest.of(sha256, ORDERS.encode(order));
+        Digest fingerprint = Fingerprints.of(sha256, order);
         int executor = executor(order);
         CompletableFuture<Reply> claimed = calls.atOwner(key.slot(),
                 shard -> {

@@ -33,10 +33,6 @@ final class Mender {
         this.forcedQuorums = forcedQuorums;
     }
 
-    boolean isFor(int count) {
-        return count == forcedQuorums;
-    }
-
     /** The counts are compared for equality, as a restored ledger keeps its register and counts from zero again. */
     CompletableFuture<Boolean> run() {
         if (done) return completedFuture(true);

@@ -9,7 +9,11 @@ public record KeyHash(int slot, Digest digest) {
     public static KeyHash of(MessageDigest sha256, String key) {
         Digest digest = Digest.of(sha256, key.getBytes(StandardCharsets.UTF_8));
         int tagEnd = key.startsWith("{") ? key.indexOf('}') : -1;
-        int slot = tagEnd > 1 ? SlotMap.slotOf(key.substring(1, tagEnd)) : (int) digest.low() & (SlotMap.SLOTS - 1);
+        int slot = tagEnd > 1 ? SlotMap.slotOf(key.substring(1, tagEnd)) : untaggedSlot(digest);
         return new KeyHash(slot, digest);
+    }
+
+    public static int untaggedSlot(Digest digest) {
+        return (int) digest.low() & (SlotMap.SLOTS - 1);
     }
 }

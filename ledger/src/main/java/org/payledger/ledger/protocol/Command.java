@@ -127,4 +127,8 @@ public sealed interface Command {
     /** To a part: brings an opening that no other command did. */
     @Tag(54)
     record Open(Aid.Opening opening) implements Command {}
+
+    /** To a shard in doubt: some of the claims that it may have lost. The last call ends the doubt. */
+    @Tag(90)
+    record Reclaim(Doubt doubt, List<Parcel> claims, boolean last) implements Command {}
 }

@@ -16,7 +16,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,Claims _,Packed _ -> true;
+            case Homes _,Entries _,Records _,Anomalies _,Claims _,Packed _,ImpliedClaims _ -> true;
             default -> false;
         };
     }
@@ -99,4 +99,12 @@ public sealed interface Query {
     /** This shard's parts whose homes are elsewhere, and the parts that its own accounts have on another shard. */
     @Tag(50)
     record Ties(int other, byte[] cursor) implements Query {}
+
+    /** Whether this shard may have lost claims. */
+    @Tag(90)
+    record Doubts() implements Query {}
+
+    /** The claims of another shard's doubt that this one's results imply, up to a time. */
+    @Tag(91)
+    record ImpliedClaims(Doubt doubt, long until, byte[] cursor) implements Query {}
 }

@@ -1,6 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
@@ -159,4 +160,8 @@ public sealed interface Reply {
     /** The claim's window has passed with no result, so it will never have one. */
     @Tag(54)
     record Lapsed() implements Reply {}
+
+    /** Also the answer to whatever depends on a key having no claim, while there is a doubt. */
+    @Tag(90)
+    record Doubting(int forcedQuorums, @Nullable Doubt doubt) implements Reply {}
 }

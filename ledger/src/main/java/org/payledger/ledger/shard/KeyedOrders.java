@@ -21,9 +21,10 @@ final class KeyedOrders {
     private final Orders orders;
     private final EarlyFacts early;
     private final Moves moves;
+    private final LostClaims lost;
 
     KeyedOrders(Header header, Territory territory, Journal journal, Keys keys, Orders orders, EarlyFacts early,
-            Moves moves) {
+            Moves moves, LostClaims lost) {
         this.header = header;
         this.territory = territory;
         this.journal = journal;
@@ -31,6 +32,7 @@ final class KeyedOrders {
         this.orders = orders;
         this.early = early;
         this.moves = moves;
+        this.lost = lost;
     }
 
     Reply claim(Command.ClaimKey command) {
@@ -39,6 +41,7 @@ final class KeyedOrders {
         byte[] row = RowKeys.key(key);
         Claim claim = keys.claim(row);
         if (claim == null) {
+            if (lost.inDoubt()) return lost.doubts();
             claim = new Claim(command.fingerprint(), command.shard(), header.clock);
             put(key, row, claim);
         } else if (!claim.fingerprint().equals(command.fingerprint())) {
@@ -58,6 +61,7 @@ final class KeyedOrders {
         byte[] row = RowKeys.key(key);
         Claim lapsed = territory.owns(key.slot()) ? keys.claim(row) : null;
         if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(command.claim());
+        if (lost.inDoubt()) return lost.doubts();
         if (!keys.reallyPastWindow(lapsed.time())) {
             put(key, row, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
             return claim(command.claim());
@@ -111,7 +115,7 @@ final class KeyedOrders {
         if (claimTime == 0) {
             if (!territory.owns(key.slot())) return territory.moved(key.slot());
             Claim claim = keys.claim(row);
-            if (claim == null) return Reply.ABSENT;
+            if (claim == null) return lost.inDoubt() ? lost.doubts() : Reply.ABSENT;
             if (claim.shard() != territory.shard) return claimed(key);
             claimTime = claim.time();
         }

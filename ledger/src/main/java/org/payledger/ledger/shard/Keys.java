@@ -46,6 +46,12 @@ final class Keys {
         return claim == null || forgotten(claim.time()) ? null : claim;
     }
 
+    /** Takes a claim that was made elsewhere or before, unless the key has a later one. */
+    void adopt(KeyHash key, Claim claim) {
+        Claim known = claim(RowKeys.key(key));
+        if (known == null || known.time() < claim.time()) claims.put(RowKeys.key(key), claim);
+    }
+
     @Nullable
     KeyResult result(KeyHash key, long claimTime) {
         return results.get(RowKeys.result(claimTime, key.digest()));

@@ -135,10 +135,7 @@ final class Moves {
     Reply unpack(List<Parcel> parcels) {
         for (Parcel parcel : parcels) {
             switch (parcel) {
-                case Parcel.OfClaim(KeyHash key, Claim claim) -> {
-                    Claim known = keys.claim(RowKeys.key(key));
-                    if (known == null || known.time() < claim.time()) keys.claims.put(RowKeys.key(key), claim);
-                }
+                case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.park(RowKeys.key(key), parked);
                 case Parcel.OfHome home -> promote(home);
                 case Parcel.OfGaps gaps -> header.ageing.inherit(gaps.gaps(), header.clock);

@@ -66,11 +66,7 @@ final class Payments {
     Reply refund(Order.Refund order, Command.Execute command) {
         Tracked payment = find(order.payment());
         if (payment == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
-        Digest key = command.key().digest();
-        String id = order.refund().isEmpty()
-                ? "re_" + HexFormat.of().toHexDigits(key.high())
-                        + HexFormat.of().toHexDigits(key.low() ^ command.claimTime())
-                : order.refund();
+        String id = order.refund().isEmpty() ? madeUpId(command.key().digest(), command.claimTime()) : order.refund();
         Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, id, order.amount());
         PaymentTerms terms = PaymentTerms.of(payment.recorded());
         Facts facts = payment.known().facts();
@@ -92,6 +88,10 @@ final class Payments {
                 : payment.pairing();
         return advance(payment, facts.join(fact), pairing, account -> !account.equals(terms.merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), command.aids());
+    }
+
+    static String madeUpId(Digest key, long claimTime) {
+        return "re_" + HexFormat.of().toHexDigits(key.high()) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
     }
 
     private boolean wasRequested(Tracked payment, String refund) {

@@ -14,6 +14,7 @@ public final class RowKeys {
     static final byte[] FIRST = new byte[0];
     static final byte[] HEADER = {'h'};
     static final byte[] TERRITORY = {'t'};
+    static final byte[] DOUBT = {'d'};
     static final byte[] PACKED = {'p'};
 
     private static final int POSITION_BYTES = 6;

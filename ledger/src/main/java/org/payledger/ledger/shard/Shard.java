@@ -55,6 +55,7 @@ public final class Shard {
     private final EarlyFacts early;
     private final Orders orders;
     private final Moves moves;
+    private final LostClaims lost;
     private final KeyedOrders keyed;
     private final AccountReads accounts;
     private final Registers registers;
@@ -83,10 +84,16 @@ public final class Shard {
         early = new EarlyFacts(store, header, anomalies);
         orders = new Orders(book, journal, postings, holds, payments);
         moves = new Moves(store, header, territory, book, postings, keys, early);
-        keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves);
+        lost = new LostClaims(store, header, territory, journal, keys);
+        keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
         accounts = new AccountReads(territory, book, history);
         registers = new Registers(store);
         lookahead = new Lookahead(store, header, book);
+    }
+
+    /** Called before each {@link #begin}, with how often the quorum had been forced when the entry was proposed. */
+    public void noteForcedQuorums(int count) {
+        lost.noteForcedQuorums(count);
     }
 
     /**
@@ -228,7 +235,8 @@ public final class Shard {
             case Command.FlagOverdue flag -> anomalies.flagOverdue(flag);
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> registers.set(set);
-            case Command.BeginMove begin -> moves.begin(begin);
+            case Command.Reclaim reclaim -> lost.reclaim(reclaim);
+            case Command.BeginMove begin -> lost.inDoubt() ? lost.doubts() : moves.begin(begin);
             case Command.Pack(Move move, byte[] cursor) -> moves.during(move, () -> moves.pack(move, cursor));
             case Command.Unpack(Move move, List<Parcel> parcels) -> moves.receiving(move, () -> moves.unpack(parcels));
             case Command.Own(Move move) -> moves.receiving(move, () -> moves.own(move));
@@ -287,6 +295,8 @@ public final class Shard {
             case Query.Claims(Move move, byte[] cursor) -> moves.during(move, () -> moves.claims(move, cursor));
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(cursor));
             case Query.Leaving _ -> moves.unattended();
+            case Query.Doubts _ -> lost.doubts();
+            case Query.ImpliedClaims implied -> lost.implied(implied);
             case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);
         };
     }

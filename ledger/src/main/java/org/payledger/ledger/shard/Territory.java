@@ -38,6 +38,10 @@ final class Territory {
         return owns(slot) ? answer.get() : moved(slot);
     }
 
+    SlotMap map() {
+        return state.map;
+    }
+
     int shardsKnown() {
         return state.map.shards();
     }

@@ -3,8 +3,11 @@ package org.payledger.ledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -15,6 +18,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -24,7 +28,10 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Transaction;
 
-/** Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say. */
+/**
+ * Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say, and no key
+ * may pay twice.
+ */
 final class ForcedQuorumTest {
     private static final long SEEDS = Long.getLong("simulation.seeds", 3000) / 10;
 
@@ -50,7 +57,7 @@ final class ForcedQuorumTest {
         final SplittableRandom random;
         final List<Janitor> janitors;
         final List<Recorded> payments = new ArrayList<>();
-        int keys;
+        final Map<String, Order> sent = new LinkedHashMap<>();
 
         Story(long seed) {
             world = new World(seed, new LedgerRules(seed, DAY, DAY, DAY, SECOND), SHARDS, 0);
@@ -70,8 +77,8 @@ final class ForcedQuorumTest {
                 trade(30);
                 for (int shard : random.ints(random.nextInt(1, 3), 0, SHARDS).toArray()) {
                     SimulatedShard loser = world.shards.get(shard);
-                    loser.loseAllBut(random.nextInt(forced == 1 ? 0 : loser.entries() * 3 / 4, loser.entries() + 1));
-                    janitors.get(shard).noteForcedQuorums(forced);
+                    int kept = random.nextInt(forced == 1 ? 0 : loser.entries() * 3 / 4, loser.entries() + 1);
+                    janitors.get(shard).noteForcedQuorums(loser.loseAllBut(kept));
                 }
                 race();
                 sweep(4);
@@ -79,6 +86,7 @@ final class ForcedQuorumTest {
                 sweep(3);
                 check();
             }
+            checkKeys();
         }
 
         void trade(int steps) {
@@ -107,7 +115,7 @@ final class ForcedQuorumTest {
                         ? new Order.Transfer(merchant, "funding:USD", random.nextLong(1, 60), USD, Metadata.NONE)
                         : new Order.Payment(pick(Buyers.CUSTOMERS), merchant, 9, 3, USD, Metadata.NONE);
                 Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5);
-                String key = "key-" + keys++;
+                String key = remember(order);
                 world.scheduler.after(random.nextLong(30_000), () -> {
                     gateway.submit(key, order);
                     if (!payments.isEmpty()) gateway.notify(pick(payments).id(), fact);
@@ -138,6 +146,20 @@ final class ForcedQuorumTest {
                     });
         }
 
+        /** Once every request has been sent again, each payment and transfer is the result of a key of its own. */
+        void checkKeys() {
+            Set<Recorded> results = new HashSet<>();
+            sent.forEach((key, order) -> {
+                if (world.await(gateway.submit(key, order)) instanceof Outcome.Applied<Recorded> applied) {
+                    results.add(applied.value());
+                }
+            });
+            long made = world.shards.stream().flatMap(shard -> LongStream.rangeClosed(1, shard.store.lastPosition())
+                    .mapToObj(position -> Transaction.CODEC.decode(shard.store.read(position)).cause()))
+                    .filter(cause -> cause instanceof Cause.Payment || cause instanceof Cause.Transfer).count();
+            assertThat(results).hasSize((int) made);
+        }
+
         AccountView account(String id) {
             return world.await(gateway.account(id)).orElseThrow();
         }
@@ -147,7 +169,13 @@ final class ForcedQuorumTest {
         }
 
         Outcome<Recorded> submit(Order order) {
-            return world.await(gateway.submit("key-" + keys++, order));
+            return world.await(gateway.submit(remember(order), order));
+        }
+
+        String remember(Order order) {
+            String key = "key-" + sent.size();
+            sent.put(key, order);
+            return key;
         }
 
         void sweep(int rounds) {

@@ -22,12 +22,10 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
@@ -68,17 +66,19 @@ final class ReplayTest {
     @EnabledIfSystemProperty(named = "release", matches = ".+")
     void writesThisReleasesLogs() throws IOException {
         List<Recording> recordings = new ArrayList<>();
+        Set<Class<?>> kinds = new HashSet<>();
         for (long seed = 0; seed < SEEDS; seed++) {
             Simulation simulation = new Simulation(seed);
             simulation.run();
             World world = simulation.world;
             for (int number = 0; number < world.shards.size(); number++) {
                 SimulatedShard shard = world.shards.get(number);
+                shard.commands().forEach(command -> kinds.add(command.getClass()));
                 recordings.add(
                         new Recording(seed, number, world.rules, world.genesis, shard.log, hashes(shard.store)));
             }
         }
-        assertThat(kindsIn(recordings)).contains(Command.Renew.class, Command.Rejoin.class, Command.EndMove.class);
+        assertThat(kinds).contains(Command.Renew.class, Command.Rejoin.class, Command.EndMove.class);
         Path file = Files.createDirectories(RELEASES).resolve(System.getProperty("release") + ".gz");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW))) {
             out.write(CODEC.encode(new Release(recordings)));
@@ -108,17 +108,5 @@ final class ReplayTest {
         }
         hashes.add("journal " + HexFormat.of().formatHex(sha256.digest(), 0, 8));
         return hashes;
-    }
-
-    private static Set<Class<?>> kindsIn(List<Recording> recordings) {
-        Set<Class<?>> kinds = new HashSet<>();
-        recordings.stream().flatMap(it -> it.log.stream()).flatMap(entry -> entry.frames().stream()).forEach(frame -> {
-            Decoder in = new Decoder(frame);
-            Frames.open(in);
-            while (in.hasMore()) {
-                kinds.add(Frames.COMMANDS.read(in).getClass());
-            }
-        });
-        return kinds;
     }
 }

@@ -43,6 +43,9 @@ final class SimulatedShard {
     private Shard shard;
     private long skewMicros;
     private long leaders;
+    /** For each entry of the log, how often the quorum had been forced. */
+    private final List<Integer> forcedAt = new ArrayList<>();
+    private int forcedQuorums;
 
     SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random, Runnable committed) {
         this.open = open;
@@ -87,18 +90,23 @@ final class SimulatedShard {
         });
     }
 
-    /** A forced quorum: the only replica left has just the first entries of the log. */
-    void loseAllBut(int entries) {
+    /** A forced quorum: the only replica left has just the first entries of the log. Returns the new count. */
+    int loseAllBut(int entries) {
         log.subList(entries, log.size()).clear();
+        forcedAt.subList(entries, forcedAt.size()).clear();
         store = follower();
         changeLeader(0);
+        return ++forcedQuorums;
     }
 
     /** The store of a follower that applied the same log, and answered no reads. */
     MemoryStore follower() {
         MemoryStore copy = new MemoryStore();
         Shard follower = open.apply(copy);
-        log.forEach(entry -> entry.applyTo(follower));
+        for (int i = 0; i < log.size(); i++) {
+            follower.noteForcedQuorums(forcedAt.get(i));
+            log.get(i).applyTo(follower);
+        }
         return copy;
     }
 
@@ -109,6 +117,8 @@ final class SimulatedShard {
                 new Stopwatch(leaders, scheduler.now()),
                 batch.stream().map(Pending::frame).toList());
         log.add(entry);
+        forcedAt.add(forcedQuorums);
+        shard.noteForcedQuorums(forcedQuorums);
         shard.begin(entry.clock, entry.stopwatch);
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
         shard.end();

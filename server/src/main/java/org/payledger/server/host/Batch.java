@@ -7,19 +7,22 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.Stopwatch;
 
 /**
- * The frames of one log entry. The entry is a version byte, the leader's clock, from version 2 its stopwatch, and then
- * each frame after its id and length.
+ * The frames of one log entry. The entry is a version byte, the leader's clock, from version 2 its stopwatch, in
+ * version 3 its count of forced quorums, and then each frame after its id and length.
  */
-record Batch(long clockMicros, @Nullable Stopwatch stopwatch, List<Frame> frames) {
+record Batch(long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums, List<Frame> frames) {
     private static final byte UNTIMED = 1;
-    private static final byte VERSION = 2;
+    private static final byte UNFORCED = 2;
+    private static final byte VERSION = 3;
 
     byte[] encode() {
-        int size = 1 + (stopwatch == null ? 1 : 3) * Long.BYTES;
+        byte version = stopwatch == null ? UNTIMED : forcedQuorums == 0 ? UNFORCED : VERSION;
+        int size = 1 + (stopwatch == null ? 1 : 3) * Long.BYTES + (version == VERSION ? Integer.BYTES : 0);
         for (Frame frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
-        ByteBuffer entry = ByteBuffer.allocate(size).put(stopwatch == null ? UNTIMED : VERSION).putLong(clockMicros);
+        ByteBuffer entry = ByteBuffer.allocate(size).put(version).putLong(clockMicros);
         if (stopwatch != null) entry.putLong(stopwatch.run()).putLong(stopwatch.micros());
+        if (version == VERSION) entry.putInt(forcedQuorums);
         for (Frame frame : frames)
             entry.putLong(frame.id()).putInt(frame.size()).put(frame.calls());
         return entry.array();
@@ -27,12 +30,13 @@ record Batch(long clockMicros, @Nullable Stopwatch stopwatch, List<Frame> frames
 
     static Batch decode(ByteBuffer entry) {
         byte version = entry.get();
-        if (version != VERSION && version != UNTIMED) {
+        if (version < UNTIMED || version > VERSION) {
             throw new IllegalStateException(
                     "a log entry has format " + version + ", and this release knows only 1 to " + VERSION);
         }
         long clockMicros = entry.getLong();
         Stopwatch stopwatch = version == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
+        int forcedQuorums = version == VERSION ? entry.getInt() : 0;
         List<Frame> frames = new ArrayList<>();
         while (entry.hasRemaining()) {
             long id = entry.getLong();
@@ -43,6 +47,6 @@ record Batch(long clockMicros, @Nullable Stopwatch stopwatch, List<Frame> frames
             entry.get(frame);
             frames.add(new Frame(id, frame));
         }
-        return new Batch(clockMicros, stopwatch, frames);
+        return new Batch(clockMicros, stopwatch, forcedQuorums, frames);
     }
 }

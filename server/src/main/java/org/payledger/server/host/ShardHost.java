@@ -160,7 +160,7 @@ public final class ShardHost {
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         if (now.isEmpty()) return false;
-        byte[] entry = new Batch(now.getAsLong(), timekeeper.read(), frames).encode();
+        byte[] entry = new Batch(now.getAsLong(), timekeeper.read(), replica.status().forcedQuorums(), frames).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);
     }
@@ -188,6 +188,7 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
+                shard.noteForcedQuorums(batch.forcedQuorums());
                 shard.begin(batch.clockMicros(), batch.stopwatch());
                 for (Frame frame : batch.frames()) {
                     byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());

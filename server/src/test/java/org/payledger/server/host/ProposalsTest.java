@@ -104,7 +104,7 @@ class ProposalsTest {
 
     @Test
     void readsItsOwnEntriesAndRefusesAnUnknownFormat() {
-        var batch = new Batch(42, new Stopwatch(-7, 8),
+        var batch = new Batch(42, new Stopwatch(-7, 8), 3,
                 List.of(new Frame(-1, new byte[]{1, 2}), new Frame(5, new byte[0])));
         byte[] entry = batch.encode();
         assertThat(Batch.decode(ByteBuffer.wrap(entry))).usingRecursiveComparison().isEqualTo(batch);

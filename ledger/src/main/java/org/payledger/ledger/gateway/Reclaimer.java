@@ -1,0 +1,72 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * After a shard's quorum has been forced, gives it the claims that every other shard's later results imply, so that it
+ * may make new ones. After a failure it goes on from where it was.
+ */
+final class Reclaimer {
+    private final Calls calls;
+    private final int shard;
+    /** For each other shard, the cursor of the last page that was delivered. */
+    private final Map<Integer, byte[]> cursors = new HashMap<>();
+    private @Nullable Doubt doubt;
+    private int settledCount = -1;
+
+    Reclaimer(Calls calls, int shard) {
+        this.calls = calls;
+        this.shard = shard;
+    }
+
+    /** Costs nothing once the shard has heard of this many forced quorums, and has no doubt. */
+    CompletableFuture<?> run(int forcedQuorums) {
+        if (forcedQuorums == settledCount) return completedFuture(true);
+        return calls.read(shard, new Query.Doubts()).thenCompose(reply -> {
+            Reply.Doubting state = (Reply.Doubting) reply;
+            Doubt open = state.doubt();
+            if (open == null || !open.equals(doubt)) cursors.clear();
+            doubt = open;
+            if (open == null) {
+                settledCount = state.forcedQuorums();
+                return completedFuture(reply);
+            }
+            List<Integer> others = IntStream.range(0, calls.shards()).filter(other -> other != shard).boxed().toList();
+            return Futures.all(others, other -> fetch(open, other))
+                    .thenCompose(_ -> calls.write(shard, new Command.Reclaim(open, List.of(), true)));
+        });
+    }
+
+    /** A shard's clock is past the claim of every result that it has, so that is where the search can end. */
+    private CompletableFuture<Boolean> fetch(Doubt open, int other) {
+        return calls.read(other, new Query.Status()).thenCompose(status -> {
+            long until = ((Reply.Status) status).status().clock();
+            return Futures.loop(cursors.getOrDefault(other, new byte[0]), cursor -> page(open, other, until, cursor));
+        });
+    }
+
+    private CompletableFuture<Optional<byte[]>> page(Doubt open, int other, long until, byte[] cursor) {
+        return calls.read(other, new Query.ImpliedClaims(open, until, cursor)).thenCompose(reply -> {
+            Reply.Parcels page = (Reply.Parcels) reply;
+            CompletableFuture<Reply> delivered = page.parcels().isEmpty()
+                    ? completedFuture(Reply.OK)
+                    : calls.write(shard, new Command.Reclaim(open, page.parcels(), false));
+            return delivered.thenApply(_ -> {
+                cursors.put(other, cursor);
+                return Optional.of(page.cursor()).filter(next -> next.length > 0);
+            });
+        });
+    }
+}

@@ -1,0 +1,152 @@
+package org.payledger.ledger.shard;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Fingerprints;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/**
+ * A forced quorum may lose a claim whose transaction survives on another shard, and the key would then pay again. So the
+ * shard makes no claim until it has been given those that the other shards' results imply.
+ */
+final class LostClaims {
+    private static final int RESULTS_PER_PAGE = 1000;
+
+    private record Stored(int forcedQuorums, @Nullable Doubt doubt) {}
+
+    private final Rows<Stored> rows;
+    private final Header header;
+    private final Territory territory;
+    private final Journal journal;
+    private final Keys keys;
+    private final MessageDigest sha256 = Hashes.sha256();
+    private Stored state;
+
+    LostClaims(Store store, Header header, Territory territory, Journal journal, Keys keys) {
+        rows = new Rows<>(store, Table.REGISTERS, Stored.class);
+        this.header = header;
+        this.territory = territory;
+        this.journal = journal;
+        this.keys = keys;
+        state = Objects.requireNonNullElse(rows.get(RowKeys.DOUBT), new Stored(0, null));
+    }
+
+    boolean inDoubt() {
+        return state.doubt != null;
+    }
+
+    /** The count falls only when a backup is restored, which loses no claim of any result that it keeps. */
+    void noteForcedQuorums(int count) {
+        if (count == state.forcedQuorums) return;
+        Doubt doubt = state.doubt;
+        if (count > state.forcedQuorums) {
+            doubt = new Doubt(territory.shard, count, doubt == null ? header.clock : doubt.after(), territory.map());
+        }
+        save(new Stored(count, doubt));
+    }
+
+    Reply doubts() {
+        return new Reply.Doubting(state.forcedQuorums, state.doubt);
+    }
+
+    Reply reclaim(Command.Reclaim command) {
+        if (!command.doubt().equals(state.doubt)) return Reply.ABSENT;
+        for (Parcel parcel : command.claims()) {
+            if (parcel instanceof Parcel.OfClaim(KeyHash key, Claim claim)) keys.adopt(key, claim);
+        }
+        if (command.last()) save(new Stored(state.forcedQuorums, null));
+        return Reply.OK;
+    }
+
+    /** On any other shard. A refusal tells nothing of its order, and moved no money, so its key becomes free. */
+    Reply implied(Query.ImpliedClaims query) {
+        byte[] from = query.cursor().length > 0
+                ? query.cursor()
+                : RowKeys.result(query.doubt().after() + 1, new Digest(0, 0));
+        Rows.Page<KeyResult> page = keys.results.page(from, key -> claimTimeOf(key) <= query.until(), RESULTS_PER_PAGE);
+        List<Parcel> claims = new ArrayList<>();
+        for (Rows.Row<KeyResult> row : page.rows()) {
+            if (!(row.value() instanceof KeyResult.Posted(long position))) continue;
+            Recorded recorded = journal.read(position);
+            Digest key = RowKeys.digestOf(row.key());
+            long time = claimTimeOf(row.key());
+            slotsOf(key, recorded).filter(query.doubt()::covers).forEach(slot -> claims.add(new Parcel.OfClaim(
+                    new KeyHash(slot, key),
+                    new Claim(Fingerprints.of(sha256, orderOf(recorded, key, time)), territory.shard, time))));
+        }
+        return new Reply.Parcels(claims, page.next());
+    }
+
+    /**
+     * A result does not say whether its key had a tag, so the key is claimed as if it had none, and as if it named each
+     * account of the transaction. Nothing ever looks for the wrong ones.
+     */
+    private static IntStream slotsOf(Digest key, Recorded recorded) {
+        List<String> accounts = switch (recorded.cause()) {
+            case Cause.Hold hold -> List.of(hold.customer(), hold.merchant());
+            case Cause.HoldEnd end -> List.of(end.terms().customer(), end.terms().merchant());
+            default -> recorded.entries().stream().map(Entry::account).toList();
+        };
+        return IntStream.concat(IntStream.of(KeyHash.untaggedSlot(key)), accounts.stream().mapToInt(SlotMap::slotOf))
+                .distinct();
+    }
+
+    private static Order orderOf(Recorded recorded, Digest key, long claimTime) {
+        List<Entry> entries = recorded.entries();
+        return switch (recorded.cause()) {
+            case Cause.Payment(var metadata, var hold) -> {
+                PaymentTerms paid = PaymentTerms.of(recorded);
+                yield hold == null
+                        ? new Order.Payment(paid.customer(), paid.merchant(), paid.amount(), paid.fee(),
+                                paid.currency(), metadata)
+                        : new Order.Capture(recorded.resolve(hold), paid.amount(), paid.fee(), metadata);
+            }
+            case Cause.Transfer(var metadata) -> new Order.Transfer(entries.getFirst().account(),
+                    entries.getLast().account(), entries.getLast().amount(), entries.getLast().currency(), metadata);
+            case Cause.Legs(var metadata) -> new Order.Legs(
+                    entries.stream().map(entry -> new Leg(entry.account(), entry.currency(), entry.amount())).toList(),
+                    metadata);
+            case Cause.Hold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(), hold.currency(),
+                    (hold.expires() - recorded.time()) / 1_000_000, hold.metadata());
+            case Cause.HoldEnd end -> new Order.Release(recorded.resolve(end.hold()));
+            case Cause.Refund(var payment, String id, long amount, var metadata) -> new Order.Refund(
+                    recorded.resolve(payment), id.equals(Payments.madeUpId(key, claimTime)) ? "" : id, amount,
+                    metadata);
+            case Cause.Reversal reversal ->
+                new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata());
+            case Cause.Opening _,Cause.Notification _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+                throw new IllegalStateException("no key leads to " + recorded);
+        };
+    }
+
+    private static long claimTimeOf(byte[] resultKey) {
+        return ByteBuffer.wrap(resultKey).getLong();
+    }
+
+    private void save(Stored next) {
+        state = next;
+        rows.put(RowKeys.DOUBT, next);
+    }
+}

@@ -1,0 +1,139 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+
+/** The shard of some keys loses the end of its log, while their transactions survive on another. */
+final class LostClaimsTest {
+    private static final int LOSER = 0;
+    private static final int SURVIVOR = 1;
+    private static final String USD = "USD";
+    private static final Metadata NOTE = new Metadata(List.of(new Metadata.Label("order", "7")));
+
+    private record Done(Order order, Recorded recorded) {}
+
+    private final World world = new World(1, LedgerRules.defaults(1), 3, 0);
+    private final Gateway gateway = world.newGateway();
+    private final Janitor janitor = new Janitor(gateway, LOSER);
+    private final String ann = name("ann", id -> world.map.shardOf(SlotMap.slotOf(id)) == SURVIVOR);
+    private final String shop = name("shop", id -> world.map.shardOf(SlotMap.slotOf(id)) == LOSER);
+    private final Order payment = new Order.Payment(ann, shop, 100, 3, USD, NOTE);
+    private final Map<String, Done> done = new LinkedHashMap<>();
+    private int surviving;
+
+    @BeforeEach
+    void open() {
+        world.await(gateway.createAccount(new AccountDefinition(ann, AccountKind.CUSTOMER, USD, 1_000_000, 0)));
+        world.await(gateway.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
+        submit(payment);
+        surviving = world.shards.get(LOSER).entries();
+    }
+
+    @Test
+    void everyKindOfOrderIsReplayedAndStillBoundToItsKey() {
+        TransactionId paid = submit(payment);
+        submit(new Order.Refund(paid, "", 10, NOTE));
+        submit(new Order.Refund(paid, "re_own", 10, Metadata.NONE));
+        submit(new Order.Reversal(submit(new Order.Transfer("funding:USD", ann, 5, USD, NOTE)), NOTE));
+        submit(new Order.Legs(List.of(new Leg(shop, USD, 9), new Leg(ann, USD, -9)), NOTE));
+        submit(new Order.Capture(submit(new Order.Hold(ann, shop, 50, USD, 600, NOTE)), 40, 1, NOTE));
+        submit(new Order.Release(submit(new Order.Hold(ann, shop, 50, USD, 700, Metadata.NONE))));
+        submit("{" + shop + "}tagged", payment);
+
+        force();
+        tend();
+
+        assertReplayed();
+        Order other = new Order.Payment(ann, shop, 101, 3, USD, NOTE);
+        done.keySet().forEach(key -> assertThat(world.await(gateway.submit(key, other)))
+                .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED), false)));
+        submit(payment);
+    }
+
+    @Test
+    void aKeyWithNoClaimWaitsUntilEveryOtherShardHasBeenSearched() {
+        String key = name("lost", this::isLosers);
+        submit(key, payment);
+        force();
+        world.setReachable(SURVIVOR, false);
+        tend();
+        world.restart(LOSER);
+        world.setReachable(SURVIVOR, true);
+
+        assertThatThrownBy(() -> world.await(gateway.submit(key, payment))).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> world.await(gateway.findByKey(key))).isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> world.await(gateway.moveSlots(0, 1, SURVIVOR))).isInstanceOf(Unavailable.class);
+        tend();
+        assertReplayed();
+    }
+
+    @Test
+    void aSecondLossDuringTheSearchKeepsTheFirstOnesStart() {
+        IntStream.range(0, 1500).forEach(_ -> submit(payment));
+        force();
+        world.await(gateway.snapshot());
+        surviving = world.shards.get(LOSER).entries();
+        force();
+        tend();
+        assertReplayed();
+    }
+
+    private void assertReplayed() {
+        done.forEach((key, then) -> assertThat(world.await(gateway.submit(key, then.order)))
+                .isEqualTo(new Outcome.Applied<>(then.recorded, true)));
+    }
+
+    private void force() {
+        janitor.noteForcedQuorums(world.shards.get(LOSER).loseAllBut(surviving));
+    }
+
+    private void tend() {
+        for (int round = 0; round < 3; round++) {
+            janitor.run();
+            world.pass(1_000_000);
+        }
+    }
+
+    private TransactionId submit(Order order) {
+        return submit(name("key-" + done.size() + "-", this::isLosers), order);
+    }
+
+    private TransactionId submit(String key, Order order) {
+        Recorded recorded = ((Outcome.Applied<Recorded>) world.await(gateway.submit(key, order))).value();
+        assertThat(recorded.shard()).isEqualTo(SURVIVOR);
+        done.put(key, new Done(order, recorded));
+        return recorded.id();
+    }
+
+    private boolean isLosers(String key) {
+        return world.map.shardOf(KeyHash.of(Hashes.sha256(), key).slot()) == LOSER;
+    }
+
+    private static String name(String prefix, Predicate<String> wanted) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> prefix + i).filter(wanted).findFirst().orElseThrow();
+    }
+}
