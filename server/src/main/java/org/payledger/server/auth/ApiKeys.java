@@ -2,6 +2,7 @@ package org.payledger.server.auth;
 
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,20 +23,21 @@ import org.payledger.server.http.Problem;
  */
 public final class ApiKeys implements Authenticator, AutoCloseable {
     private static final String REGISTER = "api_keys";
-    private static final long UNLOADED = -1;
+    private static final Copy UNLOADED = new Copy(0, new Register(-1, new byte[0]), Map.of());
     private static final long POLL_MILLIS = 1000;
     /** Larger clusters poll more slowly, so that the register's shard hears about a hundred reads a second at most. */
     private static final long POLL_MILLIS_PER_SHARD = 30;
     /** The least time between reads, however many unknown keys arrive. */
     private static final long PAUSE_MILLIS = 50;
 
-    private record Copy(long version, Map<String, Permission> byHash) {}
+    /** @param generation counts this node's copies, since a forced quorum can take the register's version back */
+    private record Copy(long generation, Register register, Map<String, Permission> byHash) {}
 
     private final ApiKey root;
     private final KeyCache cache;
     private final EventLoop loop;
     private final Gateway gateway;
-    private volatile Copy copy = new Copy(UNLOADED, Map.of());
+    private volatile Copy copy = UNLOADED;
     private volatile boolean closed;
 
     // Only on the loop. A read in progress began too early to serve a later caller, who waits for the next.
@@ -57,7 +59,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     /** Until it is, not even the root key works here: it may have been revoked. */
     public boolean loaded() {
-        return copy.version() != UNLOADED;
+        return copy.generation() > 0;
     }
 
     @Override
@@ -67,7 +69,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     @Override
     public long generation() {
-        return copy.version();
+        return copy.generation();
     }
 
     @Override
@@ -104,10 +106,11 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     /** The edit must be idempotent, since a write that seems to have lost a race may have been delivered twice. */
     private CompletableFuture<Register> change(Gateway caller, UnaryOperator<KeyTable> edit) {
+        Copy before = copy;
         return caller.register(REGISTER).thenCompose(
                 read -> caller.compareAndSet(REGISTER, read.version(), edit.apply(KeyTable.of(read)).encode()))
                 .thenCompose(written -> written.isPresent()
-                        ? CompletableFuture.completedFuture(adopt(written.get()))
+                        ? CompletableFuture.completedFuture(adopt(written.get(), before))
                         : change(caller, edit));
     }
 
@@ -130,7 +133,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         nextRead = null;
         reading = read != null;
         if (read == null) return;
-        gateway.register(REGISTER).thenApply(this::adopt).whenComplete((register, failure) -> {
+        Copy before = copy;
+        gateway.register(REGISTER).thenApply(register -> adopt(register, before)).whenComplete((register, failure) -> {
             loop.schedule(this::readIfAsked, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
             if (failure == null) {
                 read.complete(register);
@@ -140,8 +144,12 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         });
     }
 
-    private synchronized Register adopt(Register register) {
-        if (register.version() > copy.version() && !closed) {
+    /** Whatever its version, a register is the later if it was asked for while the present copy was held. */
+    private synchronized Register adopt(Register register, Copy heldWhenAsked) {
+        Register held = copy.register();
+        boolean later = register.version() > held.version() || heldWhenAsked.generation() == copy.generation();
+        boolean same = register.version() == held.version() && Arrays.equals(register.value(), held.value());
+        if (later && !same && !closed) {
             copy = copyOf(register);
             cache.save(register);
         }
@@ -149,7 +157,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     }
 
     private Copy copyOf(Register register) {
-        return new Copy(register.version(), KeyTable.of(register).live(root).stream()
+        return new Copy(copy.generation() + 1, register, KeyTable.of(register).live(root).stream()
                 .collect(Collectors.toUnmodifiableMap(ApiKey::hash, ApiKey::permission)));
     }
 }

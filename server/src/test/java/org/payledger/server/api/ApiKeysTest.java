@@ -111,6 +111,22 @@ class ApiKeysTest {
     }
 
     @Test
+    void aNodeFollowsTheRegisterEvenIfAForcedQuorumHasTakenItBack() {
+        String lost;
+        try (TestNode node = new TestNode(ledger, here)) {
+            lost = create(node, "admin").text("secret");
+            create(node, "read-only");
+            create(node, "read-only");
+        }
+        try (TestNode node = new TestNode(new MemoryLedger(2), here)) {
+            Answer key = create(node, "read-only");
+            assertThat(status(node, key.text("secret"))).isEqualTo(200);
+            node.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY));
+            assertThat(List.of(status(node, key.text("secret")), status(node, lost))).containsOnly(401);
+        }
+    }
+
+    @Test
     void theRootKeyCanBeRevokedButNotTheLastAdmin() {
         try (TestNode node = new TestNode(ledger, here)) {
             String root = "/v1/api_keys/" + node.get("/v1/api_keys").json().at("/data/0/id").asString();
