@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Fact;
 import org.payledger.server.api.Syntax;
@@ -16,6 +17,7 @@ import tools.jackson.databind.JsonNode;
  * @param payment what the payment must be for, if the object says; its amount is 0 if any will do
  */
 record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney payment) {
+    private static final String OWN_REFUND = "payledger_refund";
     /** Earlier API versions report the part of a charge that was not captured as a refund. */
     private static final String NO_REFUND_OF_UNCAPTURED = "2025-03-31";
 
@@ -25,7 +27,8 @@ record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney payment) {
             "refund.created", "refund.updated", "refund.failed", "charge.dispute.created", "charge.dispute.updated",
             "charge.dispute.closed", "charge.dispute.funds_withdrawn", "charge.dispute.funds_reinstated");
 
-    static List<Meaning> of(String type, JsonNode object) {
+    /** @param before the event's {@code previous_attributes} */
+    static List<Meaning> of(String type, JsonNode object, JsonNode before) {
         return switch (type) {
             case "payment_intent.succeeded" -> collected(object, "amount_received");
             case "payment_intent.canceled" -> failed(object);
@@ -38,7 +41,9 @@ record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney payment) {
             case "charge.refunded" -> captured(object)
                     ? object.path("refunds").path("data").valueStream().flatMap(one -> refund(one).stream()).toList()
                     : List.of();
-            default -> (type.startsWith("charge.dispute.") ? dispute(object) : refund(object)).stream().toList();
+            default -> type.startsWith("charge.dispute.")
+                    ? dispute(object).stream().toList()
+                    : Stream.concat(formerName(object, before).stream(), refund(object).stream()).toList();
         };
     }
 
@@ -72,13 +77,23 @@ record Meaning(Fact fact, JsonNode object, @Nullable StripeMoney payment) {
     }
 
     private static Optional<Meaning> refund(JsonNode refund) {
-        JsonNode own = refund.path("metadata").path("payledger_refund");
+        JsonNode own = refund.path("metadata").path(OWN_REFUND);
         JsonNode id = own.isString() ? own : refund.path("id");
         return switch (refund.path("status").stringValue("")) {
             case "succeeded" -> part(Fact.Type.REFUND_SUCCEEDED, id, refund);
             case "failed", "canceled" -> part(Fact.Type.REFUND_FAILED, id, refund);
             default -> Optional.empty();
         };
+    }
+
+    /** A refund that is given the ledger's id only now has been reported under Stripe's, which must not count too. */
+    private static Optional<Meaning> formerName(JsonNode refund, JsonNode before) {
+        JsonNode labels = before.path("metadata");
+        boolean hadNone = labels.path(OWN_REFUND).isNull() || (labels.isObject() && labels.isEmpty());
+        String own = refund.path("metadata").path(OWN_REFUND).stringValue("");
+        return hadNone && !own.isEmpty() && !own.equals(refund.path("id").stringValue(""))
+                ? part(Fact.Type.REFUND_FAILED, refund.path("id"), refund)
+                : Optional.empty();
     }
 
     /** Inquiries, whose statuses start {@code warning_}, and prevented disputes move no money. */

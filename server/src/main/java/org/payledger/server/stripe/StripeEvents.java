@@ -57,7 +57,8 @@ final class StripeEvents {
         if (!object.isObject()) throw Problem.invalid("data.object is required");
         boolean aboutPayment = !type.startsWith("refund.") && type.indexOf('.') == type.lastIndexOf('.');
         String version = event.path("api_version").stringValue("");
-        List<CompletableFuture<Result>> results = Meaning.of(type, object).stream().map(meaning -> {
+        JsonNode before = event.path("data").path("previous_attributes");
+        List<CompletableFuture<Result>> results = Meaning.of(type, object, before).stream().map(meaning -> {
             if (namesPayment(meaning.object())) return deliver(meaning, meaning.object(), gateway);
             if (aboutPayment) return deliver(meaning.within(object, version), object, gateway);
             return trace(meaning, account, version, gateway, thread);

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +49,7 @@ import org.payledger.server.http.Json;
 import org.payledger.server.http.Routes;
 import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The payment with the key {@code k} is for 5.00 USD. Stripe's API is a local stand-in. */
 @Timeout(60)
@@ -193,6 +195,21 @@ class StripeTest {
         send("refund.created", refund("re_3", 50, "succeeded", Map.of("payledger_refund", "own")));
         assertThat(state()).isEqualTo("succeeded 150 0");
         assertThat(node.balance("c")).isEqualTo(650);
+    }
+
+    @Test
+    void aRefundThatIsGivenTheLedgersIdLaterIsStillCountedOnce() {
+        String own = node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':50}").text("id");
+        send("refund.created", refund("re_1", 50, "succeeded", OURS));
+        assertThat(state()).isEqualTo("succeeded 50 0");
+
+        Map<String, String> labelled = new HashMap<>(OURS);
+        labelled.put("payledger_refund", own);
+        Event update = event("refund.updated", refund("re_1", 50, "succeeded", labelled));
+        var json = (ObjectNode) Json.mapper().readTree(update.toJson());
+        json.withObject("/data/previous_attributes/metadata").putNull("payledger_refund");
+        assertThat(send(json.toString())).isEqualTo("200 applied");
+        assertThat(state()).isEqualTo("succeeded 50 0");
     }
 
     @Test
