@@ -17,7 +17,8 @@ final class AccountFile implements AutoCloseable {
     private static final String ID = "id|account|account_id";
     private static final String KIND = "kind|type";
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
-    private static final Pattern HAS_CENTS = Pattern.compile(".*[.,][0-9]{1,2}[^0-9]*|.*\\p{Sc}.*");
+    private static final Pattern HAS_CENTS = Pattern.compile(".*[.,](\\d{1,2}|\\d{4,})\\D*|.*\\p{Sc}.*");
+    private static final Pattern THREE_DIGITS_LAST = Pattern.compile(".*[.,]\\d{3}\\D*");
     private static final Pattern ABOUT_MONEY = Pattern.compile("(?i).*(bal|open|credit|limit|amount).*");
     private static final long MAX_AMOUNT = (1L << 53) - 1;
 
@@ -79,15 +80,24 @@ final class AccountFile implements AutoCloseable {
 
     private long amount(Column column, int decimals) {
         String cell = csv.text(column);
-        if (!majorUnits && decimals > 0 && HAS_CENTS.matcher(cell).matches()) {
-            throw csv.problem("\"" + cell + "\" looks like major units. Write minor units (1250 for 12.50),"
-                    + " or give --major-units");
-        }
+        boolean minor = !majorUnits && decimals > 0;
+        if (minor && HAS_CENTS.matcher(cell).matches()) throw looksMajor(cell);
         long amount = Objects.requireNonNullElse(csv.units(column, majorUnits ? decimals : 0), 0L);
+        if ((minor || decimals == 0) && amount > 0 && THREE_DIGITS_LAST.matcher(cell).matches()
+                && !cell.replaceAll("^[^1-9]*|\\D", "").equals("" + amount)) {
+            // The last three digits were read as decimals, which a whole number has no use for.
+            if (minor) throw looksMajor(cell);
+            throw csv.problem("\"" + cell + "\" could have a decimal mark or a thousands separator; write neither");
+        }
         if (amount < 0 || amount > MAX_AMOUNT) {
             throw csv.problem("\"" + cell + "\" is not between 0 and " + MAX_AMOUNT + " minor units");
         }
         return amount;
+    }
+
+    private CommandFailure looksMajor(String cell) {
+        return csv.problem(
+                "\"" + cell + "\" looks like major units. Write minor units (1250 for 12.50), or give --major-units");
     }
 
     @Override
