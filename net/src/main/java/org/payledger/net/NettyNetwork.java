@@ -31,6 +31,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     public interface Directory {
         @Nullable
         Address addressOf(int node);
+
+        /** The host that the node's certificate must name, which differs if it is reached by a detour. */
+        default String nameOf(int node, Address dialled) {
+            return dialled.host();
+        }
     }
 
     private static final int CONNECT_MILLIS = 1_000;
@@ -146,20 +151,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
             if (address == null || resolved == null || resolved.isUnresolved()) {
                 link.execute(() -> link.close(new UnknownHostException("its address (" + address + ") is unknown")));
             } else {
-                link.execute(() -> connect(link, address, resolved));
+                link.execute(() -> connect(link, directory.nameOf(node, address), resolved));
             }
         });
         return link;
     }
 
-    private void connect(Outbound link, Address address, InetSocketAddress resolved) {
+    private void connect(Outbound link, String name, InetSocketAddress resolved) {
         new Bootstrap().group(link.loop).channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS).handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (tls != null) {
                             channel.pipeline().addLast(
-                                    tls.connecting().newHandler(channel.alloc(), address.host(), address.port()));
+                                    tls.connecting().newHandler(channel.alloc(), name, resolved.getPort()));
                         }
                         channel.pipeline().addLast(new Handshake(self, secret, true), link);
                     }

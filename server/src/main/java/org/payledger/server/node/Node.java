@@ -33,7 +33,6 @@ import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.net.Address;
 import org.payledger.net.Gathering;
 import org.payledger.net.NettyNetwork;
 import org.payledger.server.api.ApiServer;
@@ -109,9 +108,10 @@ public final class Node implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);
 
+        var peers = new PeerDirectory(() -> maps.current().members(),
+                requireNonNullElse(config.peerOverrides(), Map.of()));
         var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
-                this::addressOf,
-                tuning.peerLoops(), tuning.peerGather()));
+                peers, tuning.peerLoops(), tuning.peerGather()));
         network.listen(config.peerListen().resolve());
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
@@ -232,12 +232,6 @@ public final class Node implements AutoCloseable {
 
     private Gateway gatewayOn(ScheduledExecutorService thread) {
         return new Gateway(new Port(thread, leaders), maps.current().rules(), () -> maps.current().slots());
-    }
-
-    private @Nullable Address addressOf(int node) {
-        Address override = requireNonNullElse(config.peerOverrides(), Map.<Integer, Address>of()).get(node);
-        List<Member> members = maps.current().members();
-        return override != null || node >= members.size() ? override : members.get(node).peer();
     }
 
     private EventLoopGroup loops(String name, int threads, Duration gather) {

@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,8 @@ import org.payledger.net.Lane;
 import org.payledger.net.NettyNetwork;
 import org.payledger.net.Service;
 import org.payledger.net.Tls;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.node.PeerDirectory;
 
 /** Mutual TLS with the certificates that {@code init} makes. Both ends always hold the peer secret. */
 class AuthorityTest {
@@ -45,6 +49,12 @@ class AuthorityTest {
         assertRefused(identity("ours", HOST), identity("ours", "elsewhere.example"));
     }
 
+    @Test
+    void aNodeThatIsDialledAtAnOverrideNeedsOnlyItsOwnName() throws IOException {
+        assertThat(call(identity("ours", HOST), identity("ours", "ledger1.example"), "ledger1.example"))
+                .containsExactly(42);
+    }
+
     private void assertRefused(@Nullable Tls calling, Tls answering) {
         assertThatThrownBy(() -> call(calling, answering)).isInstanceOfSatisfying(CallFailed.class,
                 failure -> assertThat(failure.reason()).isEqualTo(CallFailed.Reason.UNREACHABLE));
@@ -52,13 +62,21 @@ class AuthorityTest {
     }
 
     private byte[] call(@Nullable Tls calling, Tls answering) throws IOException {
+        return call(calling, answering, HOST);
+    }
+
+    /** The map lists the answering node under a host, and an override leads to where it listens. */
+    private byte[] call(@Nullable Tls calling, Tls answering, String listedHost) throws IOException {
         try (var server = new NettyNetwork(1, SECRET, answering, _ -> null, 1)) {
             server.serve(Service.SHARD, (_, request, responder) -> {
                 handled.incrementAndGet();
                 responder.reply(request);
             });
             int port = server.listen(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
-            try (var client = new NettyNetwork(0, SECRET, calling, _ -> new Address(HOST, port), 1)) {
+            Address listed = new Address(listedHost, port);
+            var member = new Member(1, "https://" + listed, listed, "", Member.State.ACTIVE, 0, null);
+            var peers = new PeerDirectory(() -> List.of(member, member), Map.of(1, new Address(HOST, port)));
+            try (var client = new NettyNetwork(0, SECRET, calling, peers, 1)) {
                 return client.call(1, Service.SHARD, Lane.DATA, new byte[]{42}, 30_000).join();
             }
         }
