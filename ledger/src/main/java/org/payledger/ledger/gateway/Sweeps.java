@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.protocol.Outline;
-import org.payledger.ledger.protocol.Query;
-import org.payledger.ledger.protocol.Reply;
 
 /**
  * Visits the shards at intervals, each with one query for all the reads that wait for it. A query serves only reads that
@@ -20,17 +18,15 @@ final class Sweeps {
     private static final int SHORTEST_INTERVAL_MILLIS = 20;
     private static final int LONGEST_INTERVAL_MILLIS = 70;
     /** A shard that has not answered this many sweeps is left out of the next, and its reads wait for a later one. */
-    private static final int MAX_UNANSWERED = 1;
-    private static final int MAX_KEPT = 20_000;
+    private static final int MAX_UNANSWERED = 2;
+    /** A query has no more accounts than this, which keeps it far below the largest frame. */
+    private static final int MAX_ACCOUNTS = 4096;
 
     private record Key(String account, ByteBuffer route) {}
 
     private static final class Queue {
         List<Tally> tallies = new ArrayList<>();
         int unanswered;
-        /** Parts as they were at {@link #time}. */
-        final Map<String, Reply.Shares.Share> kept = new HashMap<>();
-        long time;
     }
 
     private final Calls calls;
@@ -79,40 +75,10 @@ final class Sweeps {
     private void send(int shard, Queue queue) {
         List<Tally> due = queue.tallies;
         queue.tallies = new ArrayList<>();
-        if (queue.kept.size() > MAX_KEPT) queue.kept.clear();
-        List<String> asked = new ArrayList<>();
-        for (Tally tally : due) {
-            if (!queue.kept.containsKey(tally.account)) asked.add(tally.account);
+        for (int from = 0; from < due.size(); from += MAX_ACCOUNTS) {
+            queue.unanswered++;
+            Tally.read(calls, shard, due.subList(from, Math.min(due.size(), from + MAX_ACCOUNTS)))
+                    .thenRun(() -> queue.unanswered--);
         }
-        queue.unanswered++;
-        calls.read(shard, new Query.Changes(queue.time, asked)).whenComplete((reply, failure) -> {
-            queue.unanswered--;
-            if (!(reply instanceof Reply.Changes changes)) {
-                due.forEach(tally -> tally.collected.completeExceptionally(failure));
-                return;
-            }
-            queue.time = changes.time();
-            if (!changes.complete()) queue.kept.clear();
-            for (int i = 0; i < changes.changed().size(); i++) {
-                queue.kept.replace(changes.changed().get(i), changes.ofChanged().shares().get(i));
-            }
-            for (int i = 0; i < asked.size(); i++) {
-                queue.kept.put(asked.get(i), changes.asked().shares().get(i));
-            }
-            for (Tally tally : due) {
-                Reply.Shares.Share share = queue.kept.get(tally.account);
-                if (share != null) {
-                    tally.add(shard, share);
-                } else {
-                    collect(tally, shard);
-                }
-            }
-        });
-    }
-
-    private void collect(Tally tally, int shard) {
-        queues.get(shard).tallies.add(tally);
-        if (!resting) calls.soon(this::sweep);
-        resting = true;
     }
 }

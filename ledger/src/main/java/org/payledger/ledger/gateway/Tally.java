@@ -15,7 +15,7 @@ final class Tally {
     final List<Outline.Stop> stops;
     final CompletableFuture<Tally> collected = new CompletableFuture<>();
 
-    final String account;
+    private final String account;
     private final Reply.Shares.@Nullable Share[] byShard;
     private int unanswered;
 
@@ -36,17 +36,14 @@ final class Tally {
         return calls.read(shard, new Query.SharesOf(accounts)).thenAccept(reply -> {
             List<Reply.Shares.Share> shares = ((Reply.Shares) reply).shares();
             for (int i = 0; i < tallies.size(); i++) {
-                tallies.get(i).add(shard, shares.get(i));
+                Tally tally = tallies.get(i);
+                tally.byShard[shard] = shares.get(i);
+                if (--tally.unanswered == 0) tally.collected.complete(tally);
             }
         }).exceptionally(failure -> {
             tallies.forEach(tally -> tally.collected.completeExceptionally(failure));
             return null;
         });
-    }
-
-    void add(int shard, Reply.Shares.Share share) {
-        byShard[shard] = share;
-        if (--unanswered == 0) collected.complete(this);
     }
 
     /**

@@ -35,10 +35,6 @@ public sealed interface Query {
     @Tag(61)
     record SharesOf(List<String> accounts) implements Query {}
 
-    /** The parts that have changed after a time, and these others. */
-    @Tag(62)
-    record Changes(long after, List<String> accounts) implements Query {}
-
     @Tag(3)
     record BalanceAt(String account, long asOf) implements Query {}
 

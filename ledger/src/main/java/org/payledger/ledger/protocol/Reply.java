@@ -102,10 +102,6 @@ public sealed interface Reply {
         public record Share(Exact balance, Exact held, Counters counters) {}
     }
 
-    /** @param complete false if the shard cannot tell what has changed */
-    @Tag(62)
-    record Changes(long time, boolean complete, List<String> changed, Shares ofChanged, Shares asked) implements Reply {}
-
     @Tag(18)
     record Amount(Exact amount) implements Reply {}
 

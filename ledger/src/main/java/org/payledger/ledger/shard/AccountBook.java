@@ -25,7 +25,6 @@ final class AccountBook {
     private record Expected(String id, byte[] key) {}
 
     final Rows<AccountRow> rows;
-    final RecentChanges changes;
 
     private final Rows<AccountRow.Span> spans;
     private final Header header;
@@ -43,7 +42,6 @@ final class AccountBook {
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
         spans = new Rows<>(store, Table.SPANS, AccountRow.Span.class);
         this.header = header;
-        changes = new RecentChanges(header.clock);
         this.territory = territory;
     }
 
@@ -191,9 +189,6 @@ final class AccountBook {
         Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
         header.addToTotal(account.currency, account.sums.balance().subtract(before));
         rows.put(account.key, row);
-        if (!account.isHome() || (account.stored != null && account.stored.role() instanceof AccountRow.Away)) {
-            changes.add(header.clock, account.id);
-        }
         account.stored = row;
     }
 

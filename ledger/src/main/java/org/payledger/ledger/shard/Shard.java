@@ -268,7 +268,6 @@ public final class Shard {
             case Query.HomeOf(String id, long asOf) -> territory.asHome(id, () -> accounts.home(id, asOf));
             case Query.PartOf(String id) -> spans.part(id);
             case Query.OutlineOf(String id) -> territory.asHome(id, () -> accounts.outline(id));
-            case Query.Changes(long after, List<String> ids) -> spans.changes(after, ids);
             case Query.SharesOf(List<String> ids) -> spans.shares(ids);
             case Query.Find(TransactionId id) -> {
                 Recorded found = journal.find(id);

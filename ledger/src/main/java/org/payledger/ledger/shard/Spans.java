@@ -158,13 +158,7 @@ final class Spans {
         return Reply.OK;
     }
 
-    Reply changes(long after, List<String> asked) {
-        List<String> known = after > header.clock ? null : book.changes.after(after);
-        List<String> changed = known == null ? List.of() : known;
-        return new Reply.Changes(header.clock, known != null, changed, shares(changed), shares(asked));
-    }
-
-    Reply.Shares shares(List<String> ids) {
+    Reply shares(List<String> ids) {
         List<Reply.Shares.Share> shares = new ArrayList<>(ids.size());
         for (String id : ids) {
             Reply.Part part = part(id);

@@ -29,7 +29,7 @@ final class SweepsTest extends LedgerScript {
     @Test
     void aReadDoesNotShareASweepThatHasBegun() {
         applied(payment(three, shop, 100, 0));
-        assertThat(readAfterAPaymentWhileHolding(port.holdReply(3, Query.Changes.class::isInstance), three))
+        assertThat(readAfterAPaymentWhileHolding(port.holdReply(3, Query.SharesOf.class::isInstance), three))
                 .isEqualTo(101);
     }
 
@@ -45,7 +45,7 @@ final class SweepsTest extends LedgerScript {
     void aSweptReadDoesNotHoldADebitWithoutTheCreditThatPaidForIt() {
         Recorded paid = applied(payment(three, shop, 100, 0));
         applied(transfer(shop, "funding:USD", 100));
-        CompletableFuture<Runnable> part = port.hold(3, Query.Changes.class::isInstance);
+        CompletableFuture<Runnable> part = port.hold(3, Query.SharesOf.class::isInstance);
         CompletableFuture<Long> read = read(shop);
         Runnable release = world.await(part);
         applied(transfer("funding:USD", shop, 100));
@@ -60,7 +60,7 @@ final class SweepsTest extends LedgerScript {
         Recorded paid = applied(payment(three, shop, 100, 0));
         applied(payment(two, shop, 1, 0));
         applied(transfer(shop, "funding:USD", 101));
-        CompletableFuture<Runnable> part = port.hold(3, Query.Changes.class::isInstance);
+        CompletableFuture<Runnable> part = port.hold(3, Query.SharesOf.class::isInstance);
         CompletableFuture<Long> read = read(shop);
         Runnable release = world.await(part);
         applied(payment(two, shop, 150, 0));
@@ -83,7 +83,7 @@ final class SweepsTest extends LedgerScript {
             world.pass(24_000);
             assertThat(unrelated).isCompletedWithValue(7L);
         }
-        assertThat(port.frames[3]).isEqualTo(1);
+        assertThat(port.frames[3]).isEqualTo(2);
         assertThatThrownBy(() -> world.await(stuck)).isInstanceOf(Unavailable.class);
         world.setReachable(3, true);
         assertThat(balance(shop)).isEqualTo(100);
