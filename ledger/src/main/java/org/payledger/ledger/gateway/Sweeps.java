@@ -15,7 +15,7 @@ import org.payledger.ledger.protocol.Outline;
 final class Sweeps {
     /** The interval grows with the shards, so that a sweeper sends at most some 4,000 frames a second. */
     private static final int SHARDS_PER_MILLI = 4;
-    private static final int SHORTEST_INTERVAL_MILLIS = 20;
+    private static final int SHORTEST_INTERVAL_MILLIS = 30;
     private static final int LONGEST_INTERVAL_MILLIS = 70;
     /** A shard that has not answered this many sweeps is left out of the next, and its reads wait for a later one. */
     private static final int MAX_UNANSWERED = 2;

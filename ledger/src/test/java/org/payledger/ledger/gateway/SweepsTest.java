@@ -77,10 +77,10 @@ final class SweepsTest extends LedgerScript {
         applied(payment(two, cafe, 7, 0));
         world.setReachable(3, false);
         CompletableFuture<Long> stuck = read(shop);
-        for (int sweep = 0; sweep < 6; sweep++) {
+        for (int sweep = 0; sweep < 4; sweep++) {
             read(shop);
             CompletableFuture<Long> unrelated = read(cafe);
-            world.pass(24_000);
+            world.pass(34_000);
             assertThat(unrelated).isCompletedWithValue(7L);
         }
         assertThat(port.frames[3]).isEqualTo(2);
