@@ -26,6 +26,11 @@ public final class CallFailed extends CompletionException {
         this.reason = reason;
     }
 
+    /** Whether a call's future failed for this reason. */
+    public static boolean is(Throwable failure, Reason reason) {
+        return failure instanceof CallFailed call && call.reason == reason;
+    }
+
     public Reason reason() {
         return reason;
     }

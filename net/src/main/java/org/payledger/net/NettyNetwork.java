@@ -5,6 +5,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
@@ -90,6 +91,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
     }
 
+    /** One of the network's threads, for work that only passes messages on and never blocks. */
+    public EventLoop thread() {
+        return (EventLoop) loops.iterator().next();
+    }
+
     @Override
     public int self() {
         return self;
@@ -118,7 +124,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     private CompletableFuture<byte[]> callSelf(Service service, byte[] request, long timeoutMillis) {
         var answer = new CompletableFuture<byte[]>();
-        var loop = loops.iterator().next();
+        EventLoop loop = thread();
         try {
             var timeout = loop.schedule(() -> {
                 answer.completeExceptionally(new CallFailed(Reason.TIMED_OUT, "this node did not answer in time"));

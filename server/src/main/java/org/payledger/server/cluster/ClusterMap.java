@@ -3,7 +3,6 @@ package org.payledger.server.cluster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -166,10 +165,6 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         var next = new ArrayList<>(placements);
         next.addAll(Collections.nCopies(count - placements.size(), UNFOUNDED));
         return Planner.plan(with(members, next));
-    }
-
-    public List<Integer> activeByZone() {
-        return active().stream().sorted(Comparator.comparing(Member::zone)).map(Member::id).toList();
     }
 
     List<Member> active() {

@@ -63,9 +63,7 @@ import org.payledger.server.http.HttpServer;
 import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
 import org.payledger.server.routing.BackgroundGateway;
-import org.payledger.server.routing.Leaders;
-import org.payledger.server.routing.NetworkCourier;
-import org.payledger.server.routing.Port;
+import org.payledger.server.routing.Routing;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -87,7 +85,7 @@ public final class Node implements AutoCloseable {
     private final Maps maps;
     private final MedianClock clock;
     private final Hosts hosts;
-    private final Leaders leaders;
+    private final Routing routing;
     private final Gossip gossip;
     private final Caretaker caretaker;
     private final Auditor auditor;
@@ -120,13 +118,9 @@ public final class Node implements AutoCloseable {
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 tuning.gather(), registry));
         var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
-        var courier = new NetworkCourier(network, hosts::get, () -> maps.current().members().size(),
-                () -> maps.current().activeByZone(), thread);
-        leaders = new Leaders(courier, shard -> maps.current().holdersOf(shard),
-                shard -> maps.current().preferredLeaderOf(shard));
-
+        routing = new Routing(network, network.thread(), hosts::get, new MapChart(maps));
         var background = new BackgroundGateway(gatewayOn(thread), thread);
-        courier.serveSweeps(background);
+        routing.serveSweeps(background);
         gossip = new Gossip(network, maps, clock);
         var cluster = new Steward.Context(config.node(), maps, new MapRegister(background, maps), gossip,
                 tuning.rebuildAfter());
@@ -231,7 +225,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Gateway gatewayOn(ScheduledExecutorService thread) {
-        return new Gateway(new Port(thread, leaders), maps.current().rules(), () -> maps.current().slots());
+        return new Gateway(routing.portOn(thread), maps.current().rules(), () -> maps.current().slots());
     }
 
     private EventLoopGroup loops(String name, int threads, Duration gather) {

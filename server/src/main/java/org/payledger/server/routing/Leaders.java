@@ -15,7 +15,7 @@ import java.util.function.IntUnaryOperator;
  * frame. To find one, it asks the shard's holders to answer as soon as they lead, so it learns of an election as it
  * ends without polling. Thread-safe.
  */
-public final class Leaders {
+final class Leaders {
     static final int UNKNOWN = -1;
 
     private record Search(int shard, int node) {}
@@ -28,7 +28,7 @@ public final class Leaders {
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
 
     /** @param preferred the first guess for a shard, so that a starting node need not ask every other; may be -1 */
-    public Leaders(Courier courier, IntFunction<List<Integer>> holders, IntUnaryOperator preferred) {
+    Leaders(Courier courier, IntFunction<List<Integer>> holders, IntUnaryOperator preferred) {
         this.preferred = preferred::applyAsInt;
         this.courier = courier;
         this.holders = holders;

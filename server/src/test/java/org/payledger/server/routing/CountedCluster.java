@@ -34,6 +34,7 @@ final class CountedCluster {
     long writes;
 
     private final int nodes;
+    private final Layout layout;
     private final boolean grid;
     private final boolean sweepers;
     private final List<Shard> shards = new ArrayList<>();
@@ -45,7 +46,8 @@ final class CountedCluster {
     /** Every third node leads a shard. Replication is not counted: it does not grow with the cluster. */
     CountedCluster(int nodes, boolean grid, boolean sweepers) {
         this.nodes = nodes;
-        this.grid = grid;
+        layout = LayoutTest.zoned(nodes);
+        this.grid = grid && layout.isRelayed();
         this.sweepers = sweepers;
         slots = SlotMap.even(nodes / 3);
         LedgerRules rules = LedgerRules.defaults(1);
@@ -96,8 +98,8 @@ final class CountedCluster {
 
         @Override
         public CompletableFuture<byte[]> send(int number, Access access, byte[] frame) {
-            int leader = 3 * number + number % 3;
-            return call(self, grid ? Grid.corner(self, leader, nodes) : leader, leader, () -> {
+            int leader = LayoutTest.leaderOf(number);
+            return call(self, via(number, leader), leader, () -> {
                 Shard shard = shards.get(number);
                 if (access == Access.READ) return completedFuture(shard.read(frame));
                 shard.begin(1 + tick * TICK_MILLIS * 1000, new Stopwatch(1, tick * TICK_MILLIS * 1000));
@@ -114,8 +116,13 @@ final class CountedCluster {
 
         @Override
         public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
-            int sweeper = Sweepers.of(slot, nodes);
-            return call(self, sweeper, sweeper, () -> gateways.get(sweeper).sweep(request));
+            int sweeper = layout.sweepers(slot).getFirst();
+            return call(self, via(layout.sweeperColumn(slot), sweeper), sweeper,
+                    () -> gateways.get(sweeper).sweep(request));
+        }
+
+        private int via(int column, int receiver) {
+            return grid ? layout.relays(self, column).getFirst() : receiver;
         }
 
         @Override

@@ -8,10 +8,12 @@ class ReplacementsTest {
     private final Replacements replacements = new Replacements();
 
     @Test
-    void refusesOnlyTheCopyThatWasReplaced() {
-        assertThat(replacements.admit(7, 2, true)).isTrue();
-        assertThat(replacements.admit(7, 1, false)).isFalse();
-        assertThat(replacements.admit(7, 3, false)).isTrue();
-        assertThat(replacements.admit(8, 1, false)).isTrue();
+    void refusesOnlyTheCopiesThatWereReplaced() {
+        assertThat(replacements.admit(7, 0)).isTrue();
+        assertThat(replacements.admit(7, 2)).isTrue();
+        assertThat(replacements.admit(7, 0)).isFalse();
+        assertThat(replacements.admit(7, 1)).isFalse();
+        assertThat(replacements.admit(7, 2)).isTrue();
+        assertThat(replacements.admit(8, 0)).isTrue();
     }
 }

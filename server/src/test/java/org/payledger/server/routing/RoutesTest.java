@@ -19,21 +19,16 @@ import org.payledger.server.host.Caller;
 import org.payledger.server.host.Frame;
 
 @Timeout(60)
-class PortTest {
+class RoutesTest {
     private record Attempt(int node, Caller caller) {}
 
     private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private volatile int leader = 1;
     private volatile int preferred = Leaders.UNKNOWN;
-    private final Port port = new Port(thread, new Leaders(new Courier() {
+    private final Routes routes = new Routes(new Loop(thread), new Leaders(new Courier() {
         @Override
-        public CompletableFuture<byte[]> sweep(int slot, byte[] request) {
-            return CompletableFuture.completedFuture(request);
-        }
-
-        @Override
-        public void deliver(int node, int shard, Access access, Frame frame, Caller caller) {
+        public void deliver(int node, Shipment shipment, Caller caller) {
             attempts.add(new Attempt(node, caller));
         }
 
@@ -41,7 +36,7 @@ class PortTest {
         public CompletableFuture<Boolean> whenLeading(int node, int shard) {
             return CompletableFuture.completedFuture(node == leader);
         }
-    }, _ -> List.of(0, 1, 2), _ -> preferred));
+    }, _ -> List.of(0, 1, 2), _ -> preferred), 100);
 
     @AfterEach
     void stop() {
@@ -104,7 +99,7 @@ class PortTest {
     }
 
     private CompletableFuture<byte[]> send() {
-        return CompletableFuture.completedFuture(port).thenComposeAsync(it -> it.send(0, Access.START, new byte[1]),
-                thread);
+        return CompletableFuture.completedFuture(new Shipment(0, Access.START, new Frame(1, new byte[1]), 0))
+                .thenComposeAsync(routes::send, thread);
     }
 }

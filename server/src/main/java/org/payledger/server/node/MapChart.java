@@ -1,0 +1,53 @@
+package org.payledger.server.node;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.routing.Layout;
+import org.payledger.server.routing.Routing;
+
+/** Gives routing what it needs of the latest cluster map. Thread-safe. */
+final class MapChart implements Routing.Chart {
+    private record Drawn(long version, Layout layout) {}
+
+    private final Maps maps;
+    private volatile Drawn drawn;
+
+    MapChart(Maps maps) {
+        this.maps = maps;
+        drawn = draw(maps.current());
+    }
+
+    @Override
+    public List<Integer> holdersOf(int shard) {
+        return maps.current().holdersOf(shard);
+    }
+
+    @Override
+    public int preferredLeaderOf(int shard) {
+        return maps.current().preferredLeaderOf(shard);
+    }
+
+    @Override
+    public Layout layout() {
+        ClusterMap map = maps.current();
+        Drawn latest = drawn;
+        if (latest.version() != map.version()) {
+            latest = draw(map);
+            drawn = latest;
+        }
+        return latest.layout();
+    }
+
+    private static Drawn draw(ClusterMap map) {
+        Set<Integer> leaders = IntStream.range(0, map.placements().size()).mapToObj(map::preferredLeaderOf)
+                .collect(Collectors.toSet());
+        return new Drawn(map.version(),
+                new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
+                        .map(node -> new Layout.Node(node.id(), node.zone(), leaders.contains(node.id()))).toList()));
+    }
+}
