@@ -504,10 +504,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [as_of, totals]
+                required: [as_of, totals, partitions]
                 properties:
                   as_of: {$ref: '#/components/schemas/Time'}
                   totals: {type: object, additionalProperties: {type: integer}}
+                  partitions: {type: integer, description: How many of the feed's partitions hold everything up to that time.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/balances:
     get:
@@ -549,7 +550,9 @@ paths:
       summary: Count the change feed's partitions
       responses:
         '200':
-          description: Partitions are numbered from 0. Their number only grows.
+          description: >-
+            Partitions are numbered from 0. Their number only grows, and a node that is cut off learns of that late. To read
+            everything up to a time, use a snapshot's `partitions`.
           content:
             application/json:
               schema:

@@ -203,7 +203,7 @@ public final class LedgerClient {
                 partitions), Balance.class);
     }
 
-    /** The number of partitions of the feed. It grows when shards are added. */
+    /** The number of partitions of the feed. It grows when shards are added, and may lag a {@link #snapshot}'s. */
     public int partitions() {
         return get("/v1/feed").required("partitions").intValue();
     }

@@ -3,5 +3,9 @@ package org.payledger.ledger.gateway;
 import java.util.List;
 import org.payledger.ledger.model.Total;
 
-/** A time that is later than everything acknowledged before it was asked for, and the sums of all balances. */
-public record Snapshot(long asOf, List<Total> totals) {}
+/**
+ * A time that is later than everything acknowledged before it was asked for, and the sums of all balances.
+ *
+ * @param shards covers every shard that had a transaction then, even if this gateway's map is old
+ */
+public record Snapshot(long asOf, List<Total> totals, int shards) {}

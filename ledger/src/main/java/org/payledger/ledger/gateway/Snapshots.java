@@ -38,7 +38,8 @@ final class Snapshots {
                 status.totals().forEach(total -> totals.merge(total.currency(), total.net(), Exact::add));
             }
             return new Snapshot(asOf,
-                    totals.entrySet().stream().map(total -> new Total(total.getKey(), total.getValue())).toList());
+                    totals.entrySet().stream().map(total -> new Total(total.getKey(), total.getValue())).toList(),
+                    statuses.size());
         }));
     }
 

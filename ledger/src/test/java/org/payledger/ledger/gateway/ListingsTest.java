@@ -41,4 +41,13 @@ final class ListingsTest extends LedgerScript {
                     later.createAccount(new AccountDefinition(on(0, i + "-"), AccountKind.CUSTOMER, USD, 1, 0)));
         }
     }
+
+    @Test
+    void aSnapshotCountsShardsThatItsGatewayHasNotHeardOf() {
+        World grown = new World(1, LedgerRules.defaults(1), 2, 1);
+        Gateway behind = grown.newGateway();
+        grown.await(grown.newGateway().moveSlots(0, 100, 2));
+        assertThat(behind.shards()).isEqualTo(2);
+        assertThat(grown.await(behind.snapshot()).shards()).isEqualTo(3);
+    }
 }

@@ -28,7 +28,7 @@ final class LedgerRoutes {
             json.writeStartObject().writeStringProperty("as_of", Times.format(snapshot.asOf()));
             json.writeObjectPropertyStart("totals");
             snapshot.totals().forEach(total -> Documents.exact(json, total.currency(), total.amount()));
-            json.writeEndObject().writeEndObject();
+            json.writeEndObject().writeNumberProperty("partitions", snapshot.shards()).writeEndObject();
         }));
     }
 

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Snapshot;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.config.ConfigFiles;
@@ -69,7 +70,15 @@ final class BackupRun {
         }
         int shards = map.placements().size();
         List<String> nodes = IntStream.range(0, shards).mapToObj(shard -> sourceOf(map, shard)).toList();
-        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, ledger.snapshot().asOf().plus(lead));
+        Snapshot now = ledger.snapshot();
+        if (now.partitions() > shards) throw shardsAreBeingAdded();
+        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now.asOf().plus(lead));
+        if (previous != null && previous.timeMicros() > timeMicros) {
+            // Restoring would take that one for the newest, and pruning would delete this one.
+            throw new CommandFailure(
+                    copier.vault().root() + " holds a backup from later than the ledger's present time;"
+                            + " use another directory");
+        }
         Map<Integer, String> cuts = new ConcurrentHashMap<>();
         try {
             everyShard(shards, shard -> {

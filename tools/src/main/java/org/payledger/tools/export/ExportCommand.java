@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Snapshot;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Progress;
@@ -91,14 +92,15 @@ public final class ExportCommand implements Callable<Integer> {
         Format chosen = format != null ? format : String.valueOf(file).endsWith(".jsonl") ? Format.JSONL : Format.CSV;
         LedgerClient client = cluster.client();
         // Taken even for a given time: it proves that every shard is past that time, so no entry can still appear.
-        Instant now = client.snapshot().asOf();
+        Snapshot snapshot = client.snapshot();
+        Instant now = snapshot.asOf();
         Instant time = asOf == null ? now : asOf;
         if (time.isAfter(now)) throw new CommandFailure("--as-of is in the future; the ledger is at " + Json.time(now));
         PrintWriter err = command.commandLine().getErr();
         err.println("as of " + Json.time(time));
 
         write(out, chosen.header(source.header()), List.of());
-        int partitions = client.partitions();
+        int partitions = snapshot.partitions();
         try (var progress = new Progress(err, source.name().toLowerCase(Locale.ROOT));
                 ExecutorService readers = Executors.newFixedThreadPool(parallel)) {
             var done = new ExecutorCompletionService<Boolean>(readers);

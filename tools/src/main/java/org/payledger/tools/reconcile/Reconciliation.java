@@ -15,6 +15,7 @@ import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.model.Page;
 import org.payledger.client.model.Payment;
+import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Transaction;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.reconcile.Clue.Row;
@@ -29,6 +30,7 @@ final class Reconciliation {
     private static final int SLICES = 64;
 
     private final LedgerClient ledger;
+    private final int partitions;
     private final Instant from;
     private final Instant end;
     private final boolean wholeLedger;
@@ -45,7 +47,9 @@ final class Reconciliation {
         this.ledger = ledger;
         this.found = found;
         this.progress = progress;
-        Instant now = ledger.snapshot().asOf().plus(1, ChronoUnit.MICROS);
+        Snapshot snapshot = ledger.snapshot();
+        partitions = snapshot.partitions();
+        Instant now = snapshot.asOf().plus(1, ChronoUnit.MICROS);
         this.from = from == null || from.isBefore(Instant.EPOCH) ? Instant.EPOCH : from.isAfter(now) ? now : from;
         end = to == null || to.isAfter(now) ? now : to;
         wholeLedger = from == null && to == null;
@@ -93,7 +97,6 @@ final class Reconciliation {
 
     private void readFeed(Spill spill) {
         var readers = new Workers(FEED_READERS);
-        int partitions = ledger.partitions();
         int slices = Math.ceilDiv(SLICES, partitions);
         for (int next = 0; next < partitions; next++) {
             int partition = next;

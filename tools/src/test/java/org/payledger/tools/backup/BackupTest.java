@@ -132,7 +132,17 @@ class BackupTest {
                     .isInstanceOf(Outcome.Refused.class);
             ledger.transfer("rest", new NewTransfer("shop", "bank", rest, "USD")).join().orThrow();
             restored.run("verify");
+            aBackupFromAfterAJumpOfTheClocksIsNotTakenForTheNewest(restored);
         }
+    }
+
+    private void aBackupFromAfterAJumpOfTheClocksIsNotTakenForTheNewest(TestCluster cluster) throws IOException {
+        Backup last = Vault.read(vault().backups().getLast());
+        vault().add(new Backup(2 * last.timeMicros(), last.rules(), last.genesis(), last.slots(), last.shards()));
+        TestCluster.Run refused = TestCluster.command("backup", "--keep", "1", "--to", vault().root().toString(),
+                "--dir", cluster.nodes().root().toString());
+        assertThat(refused.status()).isEqualTo(1);
+        assertThat(refused.err()).contains("use another directory");
     }
 
     private void damageIsRefusedByRestoreAndRepairedByVerify(TestCluster cluster) throws IOException {
