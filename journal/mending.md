@@ -35,6 +35,8 @@ fingerprint. But the order can be read back from its transaction, and the slot i
 Log entries carry the count of forced quorums, so the first one after a force fixes the time of the last that survived, on
 every replica and across crashes. Results are stored in order of claim time, so the search reads only what came later.
 `LostClaimsTest` covers each kind of order, and `ForcedQuorumTest` sends every key again. Both fail without the change.
+On three real nodes, all killed under load with one survivor's shard put back by 3 s and then forced, sending every key again
+under 0.2.0 paid 729, 748 and 876 of about 12,000 twice. With the change, three runs paid none twice.
 
 **Not mended.** A key whose tag names no account of its transaction. A second step that a node holds back from before the
 failure until after the search. Lost steps of a move of slots.
