@@ -9,5 +9,7 @@ public enum Lane {
     /** File transfers. */
     BULK,
     /** Calls to shards, which go from every node to every other. They never delay a log entry. */
-    FRAMES
+    FRAMES,
+    /** The same, where calls are spread over so many links that they wait a little to share packets. */
+    PACED_FRAMES
 }

@@ -40,8 +40,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     private static final int CONNECT_MILLIS = 1_000;
-    /** From this many nodes, frames are spread over so many links that their packets are worth saving. */
-    private static final int MANY_NODES = 6;
     private static final int LANES = Lane.values().length;
 
     private final int self;
@@ -148,8 +146,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     private Outbound dial(int node, Lane lane) {
-        var link = new Outbound(loops.next(), node, lane,
-                lane == Lane.FRAMES && directory.addressOf(MANY_NODES - 1) != null, unsentBytes, complaints);
+        var link = new Outbound(loops.next(), node, lane, unsentBytes, complaints);
         // Looking a name up may block, which an event loop must not.
         Thread.startVirtualThread(() -> {
             Address address = directory.addressOf(node);

@@ -59,9 +59,9 @@ final class Outbound extends Link {
     private volatile @Nullable CallFailed failure;
     private volatile long closedNanos;
 
-    Outbound(EventLoop loop, int node, Lane lane, boolean paced, AtomicLong nodeBytes, Complaints complaints) {
+    Outbound(EventLoop loop, int node, Lane lane, AtomicLong nodeBytes, Complaints complaints) {
         super(loop);
-        this.paced = paced;
+        paced = lane == Lane.PACED_FRAMES;
         this.node = node;
         this.lane = lane;
         this.nodeBytes = nodeBytes;

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,20 @@ class NettyNetworkTest {
         for (int i = 0; i < replies.size(); i++) {
             assertThat(ByteBuffer.wrap(replies.get(i).join()).getInt()).isEqualTo(i);
             assertThat(ByteBuffer.wrap(handled.get(i)).getInt()).isEqualTo(i);
+        }
+    }
+
+    @Test
+    void aHeldCallLeavesEvenIfTheOneBeforeItIsNeverAnswered() throws IOException {
+        var caller = start(0, "secret");
+        start(1, "secret").serve(Service.RELAY, (_, request, responder) -> {
+            if (request[0] != 0)
+                CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS).execute(() -> responder.reply(request));
+        });
+        for (byte i = 1; i < 10; i++) {
+            caller.call(1, Service.RELAY, Lane.PACED_FRAMES, new byte[]{0}, PATIENT);
+            assertThat(caller.call(1, Service.RELAY, Lane.PACED_FRAMES, new byte[]{i}, PATIENT).join())
+                    .containsExactly(i);
         }
     }
 

@@ -184,7 +184,7 @@ final class Delegates {
         }
 
         private CompletableFuture<byte[]> call(byte[] request) {
-            return network.call(node, service, Lane.FRAMES, request, TIMEOUT_MILLIS);
+            return network.call(node, service, Lane.PACED_FRAMES, request, TIMEOUT_MILLIS);
         }
 
         private void heard() {

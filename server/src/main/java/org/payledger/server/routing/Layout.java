@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.payledger.net.Lane;
 
 /**
  * Which nodes relay and which sweep. Both jobs go to <b>spare</b> nodes, those that lead no shard, since leaders are
@@ -21,6 +22,7 @@ public final class Layout {
     /** An active node, and whether the map gives it a shard to lead. */
     public record Node(int id, String zone, boolean leads) {}
 
+    private static final int LEAST_NODES_TO_PACE = 6;
     private static final int LEAST_NODES = 40;
     private static final int LEAST_COLUMNS = 3;
     /** Each sweeper costs every leader a frame a sweep, so there are only as many as the work needs. */
@@ -30,6 +32,7 @@ public final class Layout {
 
     private final List<Integer> spareIds;
     private final int sweepers;
+    private final Lane lane;
     private final List<List<Integer>> rows = new ArrayList<>();
     private final Map<Integer, Integer> rowOfSender = new HashMap<>();
 
@@ -37,6 +40,7 @@ public final class Layout {
         List<Node> nodes = active.stream().sorted(Comparator.comparing(Node::zone)).toList();
         List<Node> followers = nodes.stream().filter(node -> !node.leads()).toList();
         List<Node> spares = 3 * followers.size() < nodes.size() ? nodes : followers;
+        lane = nodes.size() < LEAST_NODES_TO_PACE ? Lane.FRAMES : Lane.PACED_FRAMES;
         spareIds = spares.stream().map(Node::id).toList();
         sweepers = Math.clamp(Math.ceilDiv(nodes.size() - followers.size(), LEADERS_FOR_SWEEPER), 1, MOST_SWEEPERS);
         if (nodes.size() < LEAST_NODES) return;
@@ -50,6 +54,11 @@ public final class Layout {
         } else {
             addRows(nodes, relays, columns);
         }
+    }
+
+    /** The lane for frames that go straight to a leader. */
+    Lane lane() {
+        return lane;
     }
 
     /** Whether calls go through relays. */

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Tag;
@@ -35,8 +36,10 @@ final class NetworkCourier implements Courier {
     private final Network network;
     private final Replacements replacements = new Replacements();
     private final IntFunction<@Nullable ShardHost> hosts;
+    private final Supplier<Lane> lane;
 
-    NetworkCourier(Network network, IntFunction<@Nullable ShardHost> hosts) {
+    NetworkCourier(Network network, IntFunction<@Nullable ShardHost> hosts, Supplier<Lane> lane) {
+        this.lane = lane;
         this.network = network;
         this.hosts = hosts;
         network.serve(Service.SHARD, (_, request, responder) -> answer(REQUESTS.decode(request), responder));
@@ -48,7 +51,7 @@ final class NetworkCourier implements Courier {
             submit(shipment, caller);
             return;
         }
-        call(node, Lane.FRAMES, new Request.Deliver(shipment), DEADLINE_MILLIS).whenComplete((answer, failure) -> {
+        call(node, lane.get(), new Request.Deliver(shipment), DEADLINE_MILLIS).whenComplete((answer, failure) -> {
             if (failure != null) {
                 boolean full = CallFailed.is(failure, CallFailed.Reason.QUEUE_FULL);
                 caller.refuse(full ? Refusal.OVERLOADED : Refusal.NOT_LEADER);

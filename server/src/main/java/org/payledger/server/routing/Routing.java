@@ -52,7 +52,7 @@ public final class Routing {
     /** @param thread has one thread, on which relaying is done: best the network's own */
     public Routing(Network network, ScheduledExecutorService thread, IntFunction<@Nullable ShardHost> hosts,
             Chart chart) {
-        this(network, new Loop(thread), new NetworkCourier(network, hosts), chart);
+        this(network, new Loop(thread), new NetworkCourier(network, hosts, () -> chart.layout().lane()), chart);
     }
 
     Routing(Network network, Loop loop, Courier courier, Chart chart) {
