@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * does elsewhere, and only for a follower that is at the end of the log. Other tasks may block, and go to the workers.
  */
 final class Errands extends ThreadPoolExecutor {
-    private static final ScopedValue<Boolean> HERE = ScopedValue.newInstance();
+    private static final String APPENDING_THREAD = "JRaft-NodeImpl-Disruptor-";
+    private static final ScopedValue<Boolean> NESTED = ScopedValue.newInstance();
 
     private final Executor workers;
 
@@ -21,15 +22,10 @@ final class Errands extends ThreadPoolExecutor {
         this.workers = workers;
     }
 
-    /** Runs an append, and the tasks that it leads to directly. */
-    static void doingThemHere(Runnable append) {
-        ScopedValue.where(HERE, true).run(append);
-    }
-
     @Override
     public void execute(Runnable task) {
-        if (HERE.orElse(false)) {
-            ScopedValue.where(HERE, false).run(task);
+        if (Thread.currentThread().getName().startsWith(APPENDING_THREAD) && !NESTED.isBound()) {
+            ScopedValue.where(NESTED, true).run(task);
         } else {
             workers.execute(task);
         }

@@ -2,7 +2,6 @@ package org.payledger.consensus.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
@@ -16,16 +15,8 @@ import java.util.concurrent.locks.Lock;
 final class ImpatientNode extends NodeImpl {
     private static final long WAIT_MICROS = 500;
 
-    private final Shortcut shortcut = new Shortcut();
-
     ImpatientNode(String name, PeerId self) {
         super(name, self);
-    }
-
-    /** Appends and sends an entry at once, or else leaves it to the library's thread. Entries may so change order. */
-    @Override
-    public void apply(Task task) {
-        if (!tryChanging(() -> Errands.doingThemHere(() -> shortcut.apply(this, task)))) super.apply(task);
     }
 
     /** Runs a task that only looks at the node, and says whether it ran. */

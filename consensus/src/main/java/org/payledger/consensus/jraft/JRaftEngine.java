@@ -153,10 +153,8 @@ public final class JRaftEngine implements Engine {
         try {
             node.apply(new Task(ByteBuffer.wrap(proposal.bytes()), new Callbacks.Carrier(proposal),
                     callbacks.readyTerm()));
-        } catch (IllegalStateException e) {
+        } catch (IllegalStateException stopped) {
             proposal.abandon();
-            // Unless it had stopped, the library may have done half of the append.
-            if (node.getNodeState().isActive()) parts.host().fail(e);
         }
     }
 
