@@ -183,7 +183,8 @@ final class Dispatch {
         List<Asked> carried = take(feed.appends);
         // These stay in line, since the reply may wait for the follower's disk.
         List<Asked> riding = List.copyOf(feed.questions);
-        if (feed.appendsInFlight++ == 0) feed.reachedNanos = now;
+        // Probes follow a failure, and may well fail too.
+        if (feed.appendsInFlight++ == 0 && merged.getEntriesCount() > 0) feed.reachedNanos = now;
         send(feed, merged, carried, agreed -> {
             feed.appendsInFlight--;
             if (!agreed) return List.of();

@@ -100,6 +100,18 @@ class DispatchTest implements Dispatch.Surroundings {
     }
 
     @Test
+    void probesThatFailDoNotStandInForAHeartbeat() {
+        begin();
+        ask(2);
+        for (int i = 0; i < 4; i++) {
+            dispatch.submit(to(2).setData(ByteString.EMPTY).build(), null);
+            answer(sent.size() - 1, false);
+            pass(10);
+        }
+        assertThat(unanswered(2)).singleElement().matches(Dispatch::isQuestion);
+    }
+
+    @Test
     void aMajorityOfFiveAndAJoinerAreSentToAtOnce() {
         voters = 5;
         begin();
