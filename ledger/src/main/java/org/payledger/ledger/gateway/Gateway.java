@@ -231,10 +231,8 @@ public final class Gateway {
     /**
      * Gives a shard the slots from {@code from} up to but not including {@code to}. They are not served while their
      * accounts pass over, so move few at a time. After a failure, call it again.
-     *
-     * @return how many rows passed over while the slots were not served
      */
-    public CompletableFuture<Integer> moveSlots(int from, int to, int target) {
+    public CompletableFuture<Pause> moveSlots(int from, int to, int target) {
         return new SlotMover(calls).move(from, to, target);
     }
 }

@@ -19,12 +19,13 @@ final class SlotMover {
 
     private final Calls calls;
     private int pausedRows;
+    private long pausedMicros;
 
     SlotMover(Calls calls) {
         this.calls = calls;
     }
 
-    CompletableFuture<Integer> move(int from, int to, int target) {
+    CompletableFuture<Pause> move(int from, int to, int target) {
         return Futures.loop(from,
                 slot -> calls.atOwner(slot, shard -> calls.write(shard, new Command.BeginMove(slot, to, target)))
                         .thenCompose(reply -> switch (reply) {
@@ -34,16 +35,22 @@ final class SlotMover {
                                 yield completedFuture(ownedUpTo < to ? Optional.of(ownedUpTo) : Optional.empty());
                             }
                         }))
-                .thenApply(_ -> pausedRows);
+                .thenApply(_ -> new Pause(pausedRows, pausedMicros));
     }
 
     /** Once a source says that the move has ended, the target has taken everything, and ignores the rest of this. */
     CompletableFuture<Boolean> finish(Move move) {
         return copy(move, cursor -> new Query.Claims(move, cursor), false)
-                .thenCompose(_ -> repeat(move, cursor -> new Command.Pack(move, cursor)))
+                .thenCompose(_ -> handOver(move))
+                .thenCompose(_ -> repeat(move, _ -> new Command.EndMove(move)));
+    }
+
+    private CompletableFuture<Void> handOver(Move move) {
+        long start = calls.clock();
+        return repeat(move, cursor -> new Command.Pack(move, cursor))
                 .thenCompose(_ -> copy(move, cursor -> new Query.Packed(move, cursor), true))
                 .thenCompose(_ -> deliver(move, new Command.Own(move)))
-                .thenCompose(_ -> repeat(move, _ -> new Command.EndMove(move)));
+                .thenRun(() -> pausedMicros += calls.clock() - start);
     }
 
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query, boolean paused) {

@@ -1,6 +1,7 @@
 package org.payledger.server.cluster;
 
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.payledger.ledger.model.SlotMap;
 
@@ -24,16 +25,16 @@ public record SlotMove(int from, int to, int target) {
     }
 
     /**
-     * The next move of at most {@code limit} slots towards an even spread. Successive moves continue one range, so the
+     * The next move towards an even spread, within the limit for its target. Successive moves continue one range, so the
      * map stays short.
      */
-    static Optional<SlotMove> next(SlotMap slots, int shards, int limit) {
+    static Optional<SlotMove> next(SlotMap slots, int shards, IntUnaryOperator limit) {
         int[] surplus = surpluses(slots, shards);
         return IntStream.range(0, shards).filter(shard -> surplus[shard] < 0).boxed().findFirst().map(target -> {
             SlotMap.Range range = slots.ranges().reversed().stream().filter(owned -> surplus[owned.shard()] > 0)
                     .findFirst().orElseThrow();
             int end = slots.endOfRange(range.from());
-            int count = Math.min(limit, Math.min(surplus[range.shard()], -surplus[target]));
+            int count = Math.min(limit.applyAsInt(target), Math.min(surplus[range.shard()], -surplus[target]));
             return new SlotMove(Math.max(range.from(), end - count), end, target);
         });
     }

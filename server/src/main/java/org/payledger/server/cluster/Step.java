@@ -35,7 +35,12 @@ sealed interface Step {
         if (joining != null) {
             boolean awaited = map.isFounding(shard) && now.holders().stream()
                     .anyMatch(node -> node != self && goal.contains(node) && !fitToLead.test(node));
-            if (voters.contains(joining)) return awaited ? Optional.empty() : publish(now.holders(), goal);
+            if (voters.contains(joining)) {
+                if (awaited) return Optional.empty();
+                // Slots come next, and a change of leader would lengthen their pause.
+                boolean misled = map.isFounding(shard) && goal.getFirst() != self && voters.contains(goal.getFirst());
+                return misled ? Optional.of(new HandOver(goal.getFirst())) : publish(now.holders(), goal);
+            }
             if (!goal.contains(joining)) return publish(now.members(), goal);
             return answering.test(joining) ? Optional.of(new Add(joining)) : Optional.empty();
         }

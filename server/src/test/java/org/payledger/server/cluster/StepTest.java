@@ -73,6 +73,8 @@ class StepTest {
         assertThat(Step.next(map, 4, 0, founders, _ -> true, _ -> true))
                 .contains(new Step.Publish(new Placement(founders, null, founders)));
 
+        assertThat(Step.next(map, 4, 2, founders, _ -> true, _ -> true)).contains(new Step.HandOver(0));
+
         List<Integer> without1 = List.of(0, 3, 2);
         map = map.with(4, new Placement(List.of(0, 1), 2, without1));
         assertThat(Step.next(map, 4, 0, founders, node -> node != 1, node -> node != 1))
