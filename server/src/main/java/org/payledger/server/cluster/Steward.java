@@ -24,6 +24,8 @@ public final class Steward {
     private static final long PROBATION_NANOS = Duration.ofMillis(1_500).toNanos();
     /** Nodes that start together change the goal several times, and a copy to the wrong one cannot be called back. */
     private static final long GOAL_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+    /** The same, while other nodes have been added and may be about to start. */
+    private static final long CROWDED_GOAL_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** What the stewards of a node share. */
     public record Context(int self, Maps maps, MapRegister register, Gossip gossip, Duration rebuildAfter) {}
@@ -81,10 +83,13 @@ public final class Steward {
     }
 
     private boolean isGoalNew() {
-        List<Integer> latest = node.maps().current().placements().get(shard).goal();
-        if (!latest.equals(goal)) goalNanos = System.nanoTime() - (goal.isEmpty() ? GOAL_AGE_NANOS : 0);
+        ClusterMap map = node.maps().current();
+        List<Integer> latest = map.placements().get(shard).goal();
+        if (!latest.equals(goal)) goalNanos = System.nanoTime() - (goal.isEmpty() ? CROWDED_GOAL_AGE_NANOS : 0);
         goal = latest;
-        return System.nanoTime() - goalNanos < GOAL_AGE_NANOS;
+        long age = System.nanoTime() - goalNanos;
+        return age < GOAL_AGE_NANOS || (age < CROWDED_GOAL_AGE_NANOS
+                && map.members().stream().anyMatch(member -> member.state() == Member.State.JOINING));
     }
 
     private void handOver(int heir) {
