@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
@@ -32,6 +33,8 @@ public final class Gossip {
         private volatile boolean answering;
         private volatile boolean asked;
         private volatile boolean warm;
+        /** The version of the map that the last answered ping named. */
+        private volatile long announced;
         private volatile List<Integer> fitToLead = List.of();
     }
 
@@ -40,6 +43,7 @@ public final class Gossip {
     private final MedianClock clock;
     private final Warmth warmth = Warmth.ofThisProcess();
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
+    private final AtomicBoolean fetching = new AtomicBoolean();
     private volatile List<Integer> neighbours = List.of();
     private volatile List<Integer> witnesses = List.of();
     private volatile long heardNanos = System.nanoTime() - IN_TOUCH_NANOS;
@@ -55,22 +59,25 @@ public final class Gossip {
 
     /** Starts to ping and to answer. The executor must have one thread. */
     public void start(ScheduledExecutorService executor, Supplier<List<Integer>> fitToLead, Census census) {
-        network.serve(Service.CLUSTER, (_, request, responder) -> {
+        Supplier<byte[]> pong = () -> Codec.of(Pong.class)
+                .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get(), warmth.isWarm()));
+        network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
-                case Question.Ping() -> responder
-                        .reply(Codec.of(Pong.class)
-                                .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get(),
-                                        warmth.isWarm())));
-                case Question.Trade(ClusterMap map) -> {
+                case Question.Ping(long version) -> {
+                    responder.reply(pong.get());
+                    fetchIfLater(from, version);
+                }
+                case Question.Fetch() -> responder.reply(ClusterMap.CODEC.encode(maps.current()));
+                case Question.Offer(ClusterMap map) -> {
                     maps.offer(map);
-                    responder.reply(ClusterMap.CODEC.encode(maps.current()));
+                    responder.reply(pong.get());
                 }
                 case Question.Survey(List<Integer> nodes) -> census.survey(nodes)
                         .thenAccept(reports -> responder.reply(Codec.of(Reports.class).encode(new Reports(reports))));
             }
         });
         maps.onChange(() -> executor.execute(this::followMap));
-        executor.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, MILLISECONDS);
+        executor.scheduleWithFixedDelay(() -> tick(!fitToLead.get().isEmpty()), 0, TICK_MILLIS, MILLISECONDS);
     }
 
     /** The median time of this node and those that it is in touch with, or its own while too few have answered. */
@@ -106,8 +113,8 @@ public final class Gossip {
         return true;
     }
 
-    private void tick() {
-        warmth.look();
+    private void tick(boolean working) {
+        warmth.look(working);
         followMap();
         boolean due = ++ticks % TICKS_PER_PING == 0;
         for (int node : neighbours) {
@@ -139,23 +146,34 @@ public final class Gossip {
         Contact contact = contact(node);
         if (contact.asked) return;
         contact.asked = true;
-        new Question.Ping().ask(network, node, TIMEOUT_MILLIS, Pong.class).whenComplete((pong, failure) -> {
-            if (failure == null) heard(node, contact, pong);
+        long version = maps.current().version();
+        new Question.Ping(version).ask(network, node, TIMEOUT_MILLIS, Pong.class).whenComplete((pong, failure) -> {
+            if (failure == null) heard(node, contact, version, pong);
             contact.answering = failure == null;
             contact.asked = false;
         });
     }
 
-    private void heard(int node, Contact contact, Pong pong) {
+    private void heard(int node, Contact contact, long announced, Pong pong) {
         clock.heard(node, pong.clockMicros());
         contact.fitToLead = pong.fitToLead();
         contact.warm = pong.warm();
         contact.heardNanos = System.nanoTime();
         heardNanos = contact.heardNanos;
-        if (pong.mapVersion() != maps.current().version()) {
-            new Question.Trade(maps.current()).ask(network, node, TIMEOUT_MILLIS, ClusterMap.class)
-                    .thenAccept(maps::offer);
+        fetchIfLater(node, pong.mapVersion());
+        // A node cannot fetch from one that its own map does not list.
+        if (pong.mapVersion() < contact.announced) {
+            new Question.Offer(maps.current()).ask(network, node, TIMEOUT_MILLIS, Pong.class);
         }
+        contact.announced = announced;
+    }
+
+    /** A large map takes milliseconds to read, and a dozen nodes announce each one, so only one is asked at a time. */
+    private void fetchIfLater(int node, long version) {
+        ClusterMap map = maps.current();
+        if (version <= map.version() || node >= map.members().size() || !fetching.compareAndSet(false, true)) return;
+        new Question.Fetch().ask(network, node, TIMEOUT_MILLIS, ClusterMap.class).thenAccept(maps::offer)
+                .whenComplete((_, _) -> fetching.set(false));
     }
 
     private Contact contact(int node) {

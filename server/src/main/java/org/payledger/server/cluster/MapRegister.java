@@ -43,12 +43,14 @@ public final class MapRegister {
             return gateway.call(ledger -> ledger.compareAndSet(name, register.version(), next)).thenCompose(
                     set -> set.map(this::adopt).map(CompletableFuture::completedFuture)
                             .orElseGet(() -> pause(backOffMillis)
-                                    .thenCompose(_ -> change(change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)))));
+                                    .thenCompose(
+                                            _ -> change(change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)))));
         }, Thread::startVirtualThread);
     }
 
     private static CompletableFuture<Boolean> pause(long mostMillis) {
-        return new CompletableFuture<Boolean>().completeOnTimeout(true, ThreadLocalRandom.current().nextLong(mostMillis),
+        return new CompletableFuture<Boolean>().completeOnTimeout(true,
+                ThreadLocalRandom.current().nextLong(mostMillis),
                 TimeUnit.MILLISECONDS);
     }
 

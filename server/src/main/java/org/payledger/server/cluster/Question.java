@@ -12,15 +12,19 @@ import org.payledger.net.Service;
 sealed interface Question {
     /** Answered by a {@link Pong}. */
     @Tag(1)
-    record Ping() implements Question {}
+    record Ping(long mapVersion) implements Question {}
 
-    /** Offers a map, and is answered by the later of that and the other node's. */
+    /** Brings a map to a node that has not fetched it. Answered by a {@link Pong}. */
     @Tag(2)
-    record Trade(ClusterMap map) implements Question {}
+    record Offer(ClusterMap map) implements Question {}
 
     /** Answered by the {@link Reports} of those of the nodes that can be reached. */
     @Tag(3)
     record Survey(List<Integer> nodes) implements Question {}
+
+    /** Answered by the {@link ClusterMap}. */
+    @Tag(4)
+    record Fetch() implements Question {}
 
     /**
      * @param fitToLead the shards that the node is caught up on; none if it is stopping

@@ -16,7 +16,8 @@ final class Warmth {
 
     private final LongSupplier millis;
     private final LongSupplier compilingMillis;
-    private final long startMillis;
+    private volatile long startMillis;
+    private boolean worked;
     private long windowMillis;
     private long compiledMillis;
     private volatile boolean warm;
@@ -35,17 +36,23 @@ final class Warmth {
                 compiler == null ? () -> 0 : compiler::getTotalCompilationTime);
     }
 
-    /** Call it several times a second. */
-    void look() {
+    /**
+     * Call it several times a second.
+     *
+     * @param working whether it has a replica that is caught up; a node that has never had one has run nothing yet
+     */
+    void look(boolean working) {
         long now = millis.getAsLong();
+        worked |= working;
+        if (!worked) startMillis = now;
         if (now - windowMillis < WINDOW_MILLIS) return;
         long compiled = compilingMillis.getAsLong();
-        warm = compiled - compiledMillis < CALM_MILLIS;
+        warm = now - startMillis >= WINDOW_MILLIS && compiled - compiledMillis < CALM_MILLIS;
         windowMillis = now;
         compiledMillis = compiled;
     }
 
-    /** True after a calm window, and in any case once the process is seasoned. */
+    /** True after a calm window, and in any case once the process has worked for long. */
     boolean isWarm() {
         return warm || isSeasoned();
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,9 +27,11 @@ class GossipTest {
     private static final int NODES = Integer.getInteger("payledger.gossip.nodes", 150);
     private static final ClusterMap FIRST = Clusters.founded(NODES, 3, NODES / 3, 3);
     private static final int FINGERS = 32 - Integer.numberOfLeadingZeros(NODES);
+    private static final int MAP_BYTES = ClusterMap.CODEC.encode(FIRST).length;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final Map<Integer, Network.Handler> handlers = new ConcurrentHashMap<>();
+    private final AtomicInteger mapsSent = new AtomicInteger();
     private final List<Peer> peers = new ArrayList<>();
 
     private final class Peer implements Network {
@@ -56,6 +59,7 @@ class GossipTest {
         public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request,
                 long timeoutMillis) {
             called.add(node);
+            count(request);
             var answer = new CompletableFuture<byte[]>();
             Handler handler = handlers.get(node);
             if (handler == null)
@@ -63,6 +67,7 @@ class GossipTest {
             thread.execute(() -> handler.handle(id, request, new Responder() {
                 @Override
                 public void reply(byte[] reply) {
+                    count(reply);
                     answer.complete(reply);
                 }
 
@@ -97,6 +102,7 @@ class GossipTest {
             Thread.sleep(20);
         assertThat(peers)
                 .allSatisfy(peer -> assertThat(peer.called).hasSizeLessThanOrEqualTo(FINGERS + FIRST.replicas()));
+        assertThat(mapsSent.get()).isBetween(peers.size() - 1, 2 * peers.size());
     }
 
     @Test
@@ -106,6 +112,10 @@ class GossipTest {
         assertThat(reports).extracting(NodeReport::node).containsExactlyInAnyOrderElementsOf(
                 IntStream.range(0, NODES).filter(GossipTest::isLive).boxed().toList());
         assertThat(asking.called).hasSizeLessThan(NODES / 4);
+    }
+
+    private void count(byte[] message) {
+        if (message.length >= MAP_BYTES) mapsSent.incrementAndGet();
     }
 
     private static boolean isLive(int node) {

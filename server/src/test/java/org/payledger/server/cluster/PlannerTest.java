@@ -103,7 +103,8 @@ class PlannerTest {
     @CsvSource({"1,2,16384", "3,12,64", "6,7,1", "12,333,100"})
     void evensTheSlotsAndMovesNoneTwice(int from, int to, int limit) {
         SlotMap slots = SlotMap.even(from);
-        for (var move = SlotMove.next(slots, to, _ -> limit); move.isPresent(); move = SlotMove.next(slots, to, _ -> limit)) {
+        for (var move = SlotMove.next(slots, to, _ -> limit); move
+                .isPresent(); move = SlotMove.next(slots, to, _ -> limit)) {
             assertThat(slots.shardOf(move.get().from())).isLessThan(from);
             assertThat(move.get().to()).isLessThanOrEqualTo(slots.endOfRange(move.get().from()))
                     .isLessThanOrEqualTo(move.get().from() + limit);

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class WarmthTest {
     private long millis;
     private long compiling;
+    private boolean working = true;
     private final Warmth warmth = new Warmth(() -> millis, () -> compiling);
 
     @Test
@@ -24,10 +25,19 @@ class WarmthTest {
         assertThat(afterASecondOfCompiling(900)).isTrue();
     }
 
+    @Test
+    void timeWithoutAReplicaDoesNotCount() {
+        working = false;
+        for (int second = 0; second < 60; second++)
+            assertThat(afterASecondOfCompiling(0)).isFalse();
+        working = true;
+        assertThat(afterASecondOfCompiling(900)).isFalse();
+    }
+
     private boolean afterASecondOfCompiling(long compiled) {
         millis += 1_000;
         compiling += compiled;
-        warmth.look();
+        warmth.look(working);
         return warmth.isWarm();
     }
 }
