@@ -45,7 +45,9 @@ final class Call<T> {
         if (reply.succeeded()) {
             apply(reply);
         } else if (!reply.refused()) {
-            lastProblem = reply.problem();
+            // That one node is down says less than the reason that another gave.
+            Problem problem = reply.problem();
+            if (lastProblem.status() == 0 || !problem.code().equals("unreachable")) lastProblem = problem;
             failedAttempts++;
             transport.after(backoff(reply.retryAfter()), () -> {
                 if (!outcome.isDone()) retry.run();

@@ -9,6 +9,7 @@ import static org.payledger.client.FakeNode.send;
 import static org.payledger.client.FakeNode.sendResults;
 
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -82,6 +83,16 @@ class WritesTest {
             assertThat(client.transfer("cut off", TRANSFER).join()).isInstanceOf(Outcome.Unknown.class);
             assertThat(client.transfer("fresh", TRANSFER).join()).isInstanceOf(Outcome.Refused.class);
         }
+    }
+
+    @Test
+    void aNodeThatIsDownDoesNotHideTheReasonThatAnotherGave() {
+        var reason = new Reply(503, Json.MAPPER.readTree(problem(503, "unavailable")), false, Duration.ZERO);
+        var transport = new Transport(List.of(URI.create("http://localhost")), null, Duration.ofSeconds(1));
+        var call = new Call<>(transport, Duration.ofSeconds(1), body -> body);
+        call.settle(reason, () -> {});
+        call.settle(Reply.none("unreachable", "cannot connect"), () -> {});
+        assertThat(call.outcome().join()).isEqualTo(new Outcome.Unknown<>(reason.problem()));
     }
 
     @Test
