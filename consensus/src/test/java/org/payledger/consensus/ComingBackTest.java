@@ -159,7 +159,7 @@ class ComingBackTest {
             if (known) {
                 group.write(1);
             } else {
-                group.awaitProblem(1, "waits to hear from nodes [3]");
+                group.awaitProblem(1, "it is new, and waits to hear from nodes [3]");
             }
             group.foundAndStart(3, known);
             group.write(1);

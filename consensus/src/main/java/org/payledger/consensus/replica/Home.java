@@ -15,6 +15,7 @@ import org.payledger.consensus.log.Entry;
 import org.payledger.consensus.log.Log;
 import org.payledger.consensus.log.Member;
 import org.payledger.consensus.log.Position;
+import org.payledger.consensus.log.Vote;
 import org.payledger.storage.files.Disk;
 
 /** The directory of one replica. The replica exists exactly when its log does, so the log is made last. */
@@ -86,6 +87,11 @@ public final class Home {
 
     static Member newIncarnation(int node) {
         return new Member(node, new SecureRandom().nextInt(1, Integer.MAX_VALUE));
+    }
+
+    /** Whether a log shows no sign of having run since it was founded. A copy from that time looks the same. */
+    static boolean isAsFounded(Log log) {
+        return log.vote().equals(new Vote(1, null));
     }
 
     boolean hasLog() {

@@ -208,8 +208,9 @@ final class Supervisor<A> implements Runnable {
                 if (mayHaveVoted) log.vote(new Vote(testimony.term(), log.self()));
                 return testimony.floor();
             }
-            publish(Phase.REJOINING,
-                    "it cannot prove that its disk is current, and waits to hear from nodes " + silent);
+            publish(Phase.REJOINING, Home.isAsFounded(log)
+                    ? "it is new, and waits to hear from nodes " + silent + ", since a shard starts with its founders"
+                    : "it cannot prove that its disk is current, and waits to hear from nodes " + silent);
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.WebhookVerifier;
@@ -37,10 +38,11 @@ public final class ApiServer implements AutoCloseable {
      * @param clock the cluster's time, so that one wild clock does not refuse every signature
      * @param rootKeyHash the hash of the admin key that the cluster began with
      * @param keyCacheFile where the API keys' hashes are kept, for restarts while their shard is down
+     * @param keyShardTrouble says what is wrong with that shard
      */
     public record Options(HttpServer.Listener listener, Function<EventLoop, Gateway> gateways, BooleanSupplier ready,
             PrometheusMeterRegistry registry, InstantSource clock, String rootKeyHash, List<String> webhookSecrets,
-            Path keyCacheFile) {}
+            Path keyCacheFile, Supplier<CompletableFuture<String>> keyShardTrouble) {}
 
     private final Traffic traffic;
     private final ApiKeys keys;
@@ -52,7 +54,8 @@ public final class ApiServer implements AutoCloseable {
         Function<EventLoop, Gateway> gateways = loop -> made.computeIfAbsent(loop, options.gateways());
         EventLoop background = options.listener().workers().next();
         traffic = new Traffic(options.registry());
-        keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), background, gateways.apply(background));
+        keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), background, gateways.apply(background),
+                options.keyShardTrouble());
 
         new WriteRoutes(traffic).addTo(routes);
         AccountRoutes.addTo(routes);

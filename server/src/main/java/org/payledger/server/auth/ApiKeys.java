@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private static final long POLL_MILLIS = 1000;
     /** Larger clusters poll more slowly, so that the register's shard hears about a hundred reads a second at most. */
     private static final long POLL_MILLIS_PER_SHARD = 30;
+    /** The same for nodes that have no copy yet, whose reads must not swamp a shard that is trying to elect. */
+    private static final long FIRST_POLL_MILLIS_PER_SHARD = 10;
     /** The least time between reads, however many unknown keys arrive. */
     private static final long PAUSE_MILLIS = 50;
 
@@ -37,6 +40,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private final KeyCache cache;
     private final EventLoop loop;
     private final Gateway gateway;
+    private final Supplier<CompletableFuture<String>> trouble;
     private volatile Copy copy = UNLOADED;
     private volatile boolean closed;
 
@@ -44,8 +48,13 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private boolean reading;
     private @Nullable CompletableFuture<Register> nextRead;
 
-    /** The gateway belongs to the loop. */
-    public ApiKeys(String rootHash, Path cacheFile, EventLoop loop, Gateway gateway) {
+    /**
+     * @param gateway belongs to the loop
+     * @param trouble says what is wrong with the register's shard
+     */
+    public ApiKeys(String rootHash, Path cacheFile, EventLoop loop, Gateway gateway,
+            Supplier<CompletableFuture<String>> trouble) {
+        this.trouble = trouble;
         this.root = new ApiKey(rootHash, "root", Permission.ADMIN, 0);
         this.cache = new KeyCache(cacheFile);
         this.loop = loop;
@@ -74,10 +83,14 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     @Override
     public CompletableFuture<?> lookFor(String key) {
-        if (!Secrets.looksLikeApiKey(key) && !Secrets.hash(key).equals(root.hash())) {
-            return CompletableFuture.completedFuture(true);
-        }
-        return CompletableFuture.supplyAsync(this::renew, loop).thenCompose(read -> read);
+        boolean isRoot = Secrets.hash(key).equals(root.hash());
+        if (!Secrets.looksLikeApiKey(key) && !isRoot) return CompletableFuture.completedFuture(true);
+        var renewed = CompletableFuture.supplyAsync(this::renew, loop).thenCompose(read -> read);
+        if (!isRoot || loaded()) return renewed;
+        // Not even the status can be read without a key, so whoever made the cluster is told why it has not started.
+        return renewed.exceptionallyCompose(_ -> trouble.get().thenApply(why -> {
+            throw Problem.unavailable("this node has yet to read the API keys from shard 0. " + why);
+        }));
     }
 
     public CompletableFuture<List<ApiKey>> list(Gateway caller) {
@@ -116,9 +129,13 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     private void poll() {
         if (closed) return;
-        renew().whenComplete((_, _) -> loop.schedule(this::poll,
-                loaded() ? Math.max(POLL_MILLIS, POLL_MILLIS_PER_SHARD * gateway.shards()) : PAUSE_MILLIS,
-                TimeUnit.MILLISECONDS));
+        renew().whenComplete((_, _) -> loop.schedule(this::poll, pollMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    private long pollMillis() {
+        return loaded()
+                ? Math.max(POLL_MILLIS, POLL_MILLIS_PER_SHARD * gateway.shards())
+                : Math.max(PAUSE_MILLIS, FIRST_POLL_MILLIS_PER_SHARD * gateway.shards());
     }
 
     private CompletableFuture<Register> renew() {

@@ -1,6 +1,7 @@
 package org.payledger.server.cluster;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +17,15 @@ import org.payledger.server.host.Hosts;
  * One thread at a time calls it.
  */
 final class Founding {
+    /** Every node of a starting cluster asks shard 0, which must not be swamped while it elects. */
+    private static final long RETRY_NANOS_PER_SHARD = Duration.ofMillis(30).toNanos();
+
     private final Steward.Context node;
     private final Hosts hosts;
     private final BitSet opened = new BitSet();
     /** The latest map at some time in this process's life. No earlier process opened a shard that it had not founded. */
     private @Nullable CompletableFuture<ClusterMap> early;
+    private volatile long retryNanos;
 
     Founding(Steward.Context node, Hosts hosts) {
         this.node = node;
@@ -29,7 +34,10 @@ final class Founding {
 
     /** Finds out, without waiting, which shards are older than this process. */
     void prepare() {
-        if (early == null || early.isCompletedExceptionally()) early = node.register().latest();
+        if (early == null || (early.isCompletedExceptionally() && System.nanoTime() - retryNanos > 0)) {
+            early = node.register().latest().whenComplete((_, _) -> retryNanos = System.nanoTime()
+                    + RETRY_NANOS_PER_SHARD * node.maps().current().placements().size());
+        }
     }
 
     void opened(int shard) {

@@ -44,6 +44,7 @@ import org.payledger.server.cluster.Caretaker;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterApi;
+import org.payledger.server.cluster.FirstShardTrouble;
 import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.MapRegister;
 import org.payledger.server.cluster.Maps;
@@ -153,7 +154,7 @@ public final class Node implements AutoCloseable {
                 .start(new ApiServer.Options(listener, this::gatewayOn, () -> balancers.checked(isReady()), registry,
                         clusterTime, config.apiKeyHash(),
                         config.webhookSecrets(),
-                        directory.apiKeys()), routes));
+                        directory.apiKeys(), new FirstShardTrouble(maps, census)), routes));
         started.push(() -> {
             Duration chosen = tuning.stopDelay();
             if (chosen != null) Thread.sleep(chosen);

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookSigner;
@@ -48,7 +49,8 @@ public final class TestNode implements AutoCloseable {
                 new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
                         NioServerSocketChannel.class, null, Limits.DEFAULT),
                 ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-                InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys")),
+                InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"),
+                () -> CompletableFuture.completedFuture("")),
                 routes);
         wire = new Wire(server.address());
     }

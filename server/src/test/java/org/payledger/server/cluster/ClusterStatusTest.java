@@ -27,6 +27,12 @@ class ClusterStatusTest {
     }
 
     @Test
+    void namesTheNodeThatTheFirstShardWaitsFor() {
+        assertThat(FirstShardTrouble.describe(MAP, List.of(LEADER, SICK))).isEqualTo("That shard is on the nodes "
+                + "[0, 1, 2]; node 2 (host-2:7401) does not answer; on node 1, its disk failed");
+    }
+
+    @Test
     void matchesTheOpenApiFile() {
         Contract.validate("/components/schemas/Status", ConfigFiles.MAPPER.readTree(Response.of(200, STATUS).body()));
         Contract.validate("/components/responses/ClusterMap/content/application~1json/schema",
