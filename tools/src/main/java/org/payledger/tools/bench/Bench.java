@@ -57,7 +57,7 @@ final class Bench implements AutoCloseable {
         for (int i = 0; i < threads; i++) {
             int loop = i;
             LoadClient client = new LoadClient(loops.next(), settings);
-            Sender sender = new Sender(client, signer, workload.batch());
+            Sender sender = new Sender(client, signer, workload.batch(), workload.linger());
             clients.add(client);
             drivers.add(new Driver(client.loop(), threads, sender,
                     meter -> new Traffic(loop, threads, workload, population, sender, balances, mismatches, meter)));
@@ -146,11 +146,13 @@ final class Bench implements AutoCloseable {
     private long sweep(String what, int batch, int atOnce, IntPredicate wanted, Sweep.Visit visit) {
         try (Progress count = new Progress(progress, what)) {
             int parts = clients.size();
-            IntStream.range(0, parts).mapToObj(part -> new Sweep(new Sender(clients.get(part), signer, batch),
-                    IntStream.iterate(part, account -> account < population.size(), account -> account + parts)
-                            .filter(wanted)
-                            .takeWhile(_ -> mismatches.count() < Mismatches.ENOUGH).iterator(),
-                    visit, count).start(clients.get(part).loop(), Math.ceilDiv(atOnce, parts))).toList()
+            IntStream.range(0, parts)
+                    .mapToObj(part -> new Sweep(new Sender(clients.get(part), signer, batch, workload.linger()),
+                            IntStream.iterate(part, account -> account < population.size(), account -> account + parts)
+                                    .filter(wanted)
+                                    .takeWhile(_ -> mismatches.count() < Mismatches.ENOUGH).iterator(),
+                            visit, count).start(clients.get(part).loop(), Math.ceilDiv(atOnce, parts)))
+                    .toList()
                     .forEach(CompletableFuture::join);
             return count.count();
         }

@@ -37,6 +37,9 @@ final class LoadOptions {
     @Option(names = "--batch", paramLabel = "N", description = "The most writes in one request, up to 1000. Default: 1")
     private int batch = 1;
 
+    @Option(names = "--linger", paramLabel = "MS", description = "How long a batch waits to fill; reads leave with it. Counts as latency. Default: 2")
+    private int lingerMillis = 2;
+
     @Option(names = "--flash-sale", paramLabel = "N", description = "From halfway through the last step, N more payments a second to one merchant.")
     private int flashRate;
 
@@ -72,6 +75,7 @@ final class LoadOptions {
         within("--seconds", seconds, 1, 1_000_000);
         within("--warm-up", warmUpSeconds, 0, 1_000_000);
         within("--batch", batch, 1, 1000);
+        within("--linger", lingerMillis, 0, 1000);
         within("--flash-sale", flashRate, 0, 100_000_000);
         within("--customers", customers, 1, MOST_ACCOUNTS);
         within("--merchants", merchants, 1, MOST_ACCOUNTS / 50);
@@ -94,7 +98,8 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, batch);
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, batch,
+                Duration.ofMillis(lingerMillis));
     }
 
     List<Step> steps() {

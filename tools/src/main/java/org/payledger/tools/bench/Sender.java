@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,11 @@ import org.payledger.tools.processor.Notifications;
 import org.payledger.tools.processor.model.Event;
 
 /**
- * Sends one loop's requests, singly or in batches, again and again until each has a final answer. A batch leaves when
- * it is full or has lingered. Bodies are ASCII JSON.
+ * Sends one loop's requests, singly or in batches, again and again until each has a final answer. When a batch is full
+ * or has lingered, all that waits leaves for one node: the writes, the notifications and the reads. Bodies are ASCII JSON.
  */
 final class Sender {
     static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final long LINGER_MILLIS = 2;
     private static final long RESEND_MILLIS = 20;
 
     private record Item<T>(T content, Consumer<Answer> done, long giveUpNanos, boolean resent) {}
@@ -29,14 +29,18 @@ final class Sender {
     private final LoadClient client;
     private final Notifications signer;
     private final int batchSize;
+    private final long lingerMillis;
     private final Batcher<String> requests;
     private final Batcher<Event> notifications;
+    private final List<Runnable> reads = new ArrayList<>();
+    private @Nullable Future<?> departure;
     private long resends;
 
-    Sender(LoadClient client, Notifications signer, int batchSize) {
+    Sender(LoadClient client, Notifications signer, int batchSize, Duration linger) {
         this.client = client;
         this.signer = signer;
         this.batchSize = batchSize;
+        lingerMillis = linger.toMillis();
         requests = new Batcher<>(items -> Request.post("/v1/batch",
                 ("{\"requests\":[" + String.join(",", items) + "]}").getBytes(ISO_8859_1)));
         notifications = new Batcher<>(signer::batch);
@@ -45,6 +49,16 @@ final class Sender {
     /** How many times a request was sent again because its outcome was unknown. */
     long resends() {
         return resends;
+    }
+
+    /** Begins a read when the next batch leaves, so that its check counts all that is acknowledged by then. */
+    void withNextBatch(Runnable read) {
+        if (batchSize == 1) {
+            read.run();
+        } else {
+            reads.add(read);
+            linger();
+        }
     }
 
     void get(String path, Consumer<Answer> done) {
@@ -75,6 +89,21 @@ final class Sender {
         });
     }
 
+    private void linger() {
+        if (departure == null) departure = client.loop().schedule(this::depart, lingerMillis, MILLISECONDS);
+    }
+
+    private void depart() {
+        if (departure != null) departure.cancel(false);
+        departure = null;
+        client.toOneNode(() -> {
+            requests.send();
+            notifications.send();
+            reads.forEach(Runnable::run);
+            reads.clear();
+        });
+    }
+
     private final class Batcher<T> {
         private final Function<List<T>, Request> envelope;
         private List<Item<T>> items = new ArrayList<>();
@@ -90,15 +119,15 @@ final class Sender {
         }
 
         private void add(Item<T> item) {
-            List<Item<T>> batch = items;
-            batch.add(item);
-            if (batch.size() == batchSize) send(batch);
-            else if (batch.size() == 1) client.loop().schedule(() -> send(batch), LINGER_MILLIS, MILLISECONDS);
+            items.add(item);
+            if (items.size() == batchSize) depart();
+            else
+                linger();
         }
 
-        @SuppressWarnings("ReferenceEquality") // A batch that filled up has left before its timer fires.
-        private void send(List<Item<T>> batch) {
-            if (batch != items) return;
+        void send() {
+            List<Item<T>> batch = items;
+            if (batch.isEmpty()) return;
             items = new ArrayList<>(batch.size());
             client.sendRetrying(envelope.apply(batch.stream().map(Item::content).toList()), PATIENCE,
                     response -> answer(batch, response));

@@ -198,11 +198,15 @@ final class Traffic {
     }
 
     private void lookUp(Payment payment, long dueNanos) {
+        meter.sent(Kind.LOOK_UP);
+        sender.withNextBatch(() -> beginLookUp(payment, dueNanos));
+    }
+
+    private void beginLookUp(Payment payment, long dueNanos) {
         int leastFacts = payment.factsAcknowledged;
         String path = random.nextBoolean()
                 ? "/v1/payments/" + payment.id
                 : "/v1/payments?key=" + URLEncoder.encode(payment.key, US_ASCII);
-        meter.sent(Kind.LOOK_UP);
         sender.get(path, answer -> {
             boolean matched = false;
             for (int facts = leastFacts; facts <= payment.factsSent && !matched; facts++) {
@@ -219,7 +223,7 @@ final class Traffic {
 
     private void read(Kind kind, int account, long dueNanos) {
         meter.sent(kind);
-        balances.check(sender, account, () -> meter.answered(kind, dueNanos));
+        sender.withNextBatch(() -> balances.check(sender, account, () -> meter.answered(kind, dueNanos)));
     }
 
     private void payOut(int merchant, long dueNanos) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.payledger.net.Gathering;
 
 /**
@@ -30,6 +31,7 @@ public final class LoadClient implements AutoCloseable {
     private final List<NodePool> nodes;
     private final Future<?> sweeper;
     private int turn;
+    private @Nullable NodePool shared;
     private boolean closed;
 
     /** Returns daemon threads on which clients can run. The caller shuts them down. */
@@ -70,6 +72,16 @@ public final class LoadClient implements AutoCloseable {
         onLoop(() -> attempt(request, 1, giveUpNanos, done));
     }
 
+    /** Gives the first attempts of all that {@code sends} sends to the same node. Call it on the loop. */
+    public void toOneNode(Runnable sends) {
+        shared = pick();
+        try {
+            sends.run();
+        } finally {
+            shared = null;
+        }
+    }
+
     /** {@link #sendRetrying} for callers that wait. */
     public CompletableFuture<Response> call(Request request, Duration patience) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
@@ -90,6 +102,7 @@ public final class LoadClient implements AutoCloseable {
 
     /** Takes nodes in turn, but passes over one that has just failed or is far behind the next. */
     private NodePool pick() {
+        if (shared != null) return shared;
         NodePool chosen = nextUp();
         NodePool other = nodes.get(turn);
         return other.up() && chosen.outstanding() > 4 * other.outstanding() + 64 ? other : chosen;

@@ -14,7 +14,9 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -69,6 +71,29 @@ class LoadClientTest {
             for (int i = 0; i < answers.size(); i++) {
                 assertThat(answers.get(i).join().text()).isEqualTo("Bearer secret k" + i + " " + "x".repeat(i * 500));
             }
+        }
+    }
+
+    @Test
+    void takesNodesInTurnButKeepsAGroupTogether() {
+        int port = echo.getAddress().getPort();
+        echo.createContext("/host", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(String.valueOf(exchange.getRequestHeaders().get("Host")).getBytes(UTF_8));
+            exchange.close();
+        });
+        LoadSettings settings = LoadSettings.of(List.of(url(port), URI.create("http://localhost:" + port)), null);
+        try (LoadClient client = new LoadClient(loops.next(), settings)) {
+            List<CompletableFuture<Response>> answers = new ArrayList<>();
+            Runnable four = () -> IntStream.range(0, 4)
+                    .forEach(_ -> answers.add(client.call(Request.get("/host"), PATIENCE)));
+            client.loop().submit(() -> {
+                client.toOneNode(four);
+                four.run();
+            }).syncUninterruptibly();
+            List<String> hosts = answers.stream().map(answer -> answer.join().text()).toList();
+            assertThat(Set.copyOf(hosts.subList(0, 4))).hasSize(1);
+            assertThat(Set.copyOf(hosts.subList(4, 8))).hasSize(2);
         }
     }
 
