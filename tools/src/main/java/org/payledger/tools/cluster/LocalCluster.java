@@ -131,7 +131,7 @@ public final class LocalCluster implements AutoCloseable {
         return directory(node).witness(directory(node).readConfig());
     }
 
-    /** The command that runs a node as the launcher would, with this process's JDK and classes. */
+    /** The command that runs a node with its own JVM options, and this process's JDK and classes. */
     public ProcessBuilder command(int node) {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
