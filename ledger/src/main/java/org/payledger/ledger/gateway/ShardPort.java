@@ -1,6 +1,8 @@
 package org.payledger.ledger.gateway;
 
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.protocol.Frames;
 
 /** How a gateway reaches shards and timers. Every future is completed on the gateway's thread, never inline. */
 public interface ShardPort {
@@ -19,6 +21,13 @@ public interface ShardPort {
      * port may resend them. It fails with {@link Unavailable} when it gives up, which leaves the outcome unknown.
      */
     CompletableFuture<byte[]> send(int shard, Access access, byte[] frame);
+
+    /** A frame of no calls, whose reply only shows that its shard answers. */
+    static byte[] emptyFrame() {
+        Encoder out = new Encoder(16);
+        Frames.start(out);
+        return out.take();
+    }
 
     /** From how many active parts an account is read by a sweeper. Among few shards that saves too little to wait for. */
     default int wideParts(int shards) {

@@ -10,6 +10,7 @@ import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.server.host.Frame;
 import org.payledger.server.host.ShardHost;
 
 /**
@@ -48,6 +49,7 @@ public final class Routing {
     private final Leaders leaders;
     private final Delegates relays;
     private final Delegates sweepers;
+    private final Detours detours;
 
     /** @param thread has one thread, on which relaying is done: best the network's own */
     public Routing(Network network, ScheduledExecutorService thread, IntFunction<@Nullable ShardHost> hosts,
@@ -61,6 +63,7 @@ public final class Routing {
         leaders = new Leaders(courier, chart::holdersOf, chart::preferredLeaderOf);
         relays = new Delegates(network, Service.RELAY, loop);
         sweepers = new Delegates(network, Service.SWEEP, loop);
+        detours = new Detours(loop, this::scout);
         var routes = new Routes(loop, leaders, RELAY_SILENCE_MILLIS);
         relays.serve(request -> switch (REQUESTS.decode(request)) {
             case Request.Deliver(Shipment shipment) -> routes.send(shipment);
@@ -85,8 +88,8 @@ public final class Routing {
     }
 
     CompletableFuture<byte[]> relay(Shipment shipment) {
-        return relays.call(chart.layout().relays(self, shipment.shard()),
-                copy -> REQUESTS.encode(new Request.Deliver(shipment.asCopy(copy))));
+        return detours.send(shipment.shard(), chart.layout().relays(self, shipment.shard()),
+                way -> relay(shipment, way));
     }
 
     CompletableFuture<byte[]> sweep(int slot, byte[] request) {
@@ -95,6 +98,17 @@ public final class Routing {
                 ? relays.call(layout.relays(self, layout.sweeperColumn(slot)),
                         _ -> REQUESTS.encode(new Request.Sweep(slot, request)))
                 : askSweeper(slot, request);
+    }
+
+    private CompletableFuture<byte[]> relay(Shipment shipment, List<Integer> way) {
+        return relays.call(way, copy -> REQUESTS.encode(new Request.Deliver(shipment.asCopy(copy))));
+    }
+
+    private CompletableFuture<?> scout(int shard) {
+        Layout layout = chart.layout();
+        if (!layout.isRelayed()) return CompletableFuture.completedFuture(true);
+        return relay(new Shipment(shard, ShardPort.Access.READ, new Frame(0, ShardPort.emptyFrame()), 0),
+                layout.relays(self, shard));
     }
 
     private CompletableFuture<byte[]> askSweeper(int slot, byte[] request) {

@@ -47,6 +47,7 @@ final class RoutingTest {
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
     private final Set<Integer> full = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> cutOffFromLeaders = ConcurrentHashMap.newKeySet();
     private volatile int successor = Leaders.UNKNOWN;
     private final ShardPort port = IntStream.range(0, NODES).mapToObj(this::node).toList().get(SENDER).portOn(thread);
 
@@ -99,6 +100,20 @@ final class RoutingTest {
         }
         assertThatThrownBy(slow::join).isInstanceOf(Unavailable.class);
         assertThat(called).containsExactly(relays.getFirst());
+    }
+
+    @Test
+    void laterFramesAvoidARelayThatCannotReachTheLeaderUntilItCan() throws InterruptedException {
+        cutOffFromLeaders.add(relays.getFirst());
+        assertThatThrownBy(send(SHARD)::join).isInstanceOf(Unavailable.class);
+        assertThat(send(SHARD).join()).isEqualTo(FRAME);
+        assertThat(arrivals).startsWith(new Arrival(relays.get(0), LEADER, 0), new Arrival(relays.get(1), LEADER, 0));
+        cutOffFromLeaders.clear();
+        do {
+            Thread.sleep(50);
+            called.clear();
+            assertThat(send(SHARD).join()).isEqualTo(FRAME);
+        } while (called.contains(relays.get(1)));
     }
 
     @Test
@@ -193,7 +208,7 @@ final class RoutingTest {
             arrivals.add(new Arrival(self, node, shipment.copy()));
             if (full.contains(node)) {
                 caller.refuse(Caller.Refusal.OVERLOADED);
-            } else if (!silent.contains(node)) {
+            } else if (!silent.contains(node) && !cutOffFromLeaders.contains(self)) {
                 caller.reply(shipment.frame().calls());
             }
         }
