@@ -61,6 +61,7 @@ final class KeyedRequests {
             case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
             case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
             case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
+            case Reply.Leapt _ -> throw new Unavailable("the clocks have jumped past the hold's expiry time", false);
             default -> throw expiring();
         });
     }

@@ -161,6 +161,10 @@ public sealed interface Reply {
     @Tag(54)
     record Lapsed() implements Reply {}
 
+    /** The date has jumped past a hold's expiry time, and may yet come back. */
+    @Tag(55)
+    record Leapt() implements Reply {}
+
     /** Also the answer to whatever depends on a key having no claim, while there is a doubt. */
     @Tag(90)
     record Doubting(int forcedQuorums, @Nullable Doubt doubt) implements Reply {}

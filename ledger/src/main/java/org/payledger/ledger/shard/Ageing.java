@@ -105,10 +105,14 @@ public final class Ageing {
         dropPassedGaps(now);
     }
 
-    private long seenUntil(@Nullable Stopwatch next) {
-        return last != null && next != null && last.run() == next.run()
-                ? Math.max(0, next.micros() - last.micros())
-                : 0;
+    /** Whether one stopwatch has run from the last entry to the next. */
+    boolean watchedUntil(@Nullable Stopwatch next) {
+        return last != null && next != null && last.run() == next.run();
+    }
+
+    /** How much time the stopwatch has seen pass from the last entry to the next. */
+    long seenUntil(@Nullable Stopwatch next) {
+        return last != null && next != null && watchedUntil(next) ? Math.max(0, next.micros() - last.micros()) : 0;
     }
 
     /** {@code unseen} may be negative, so that jitter between the two clocks cancels out. */

@@ -13,7 +13,11 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Holds: rights set aside on one part of an account until exactly one of capture, release and expiry. */
+/**
+ * Holds: rights set aside on one part of an account until exactly one of capture, release and expiry. If a leap takes
+ * ledger time past a hold's expiry, either the date or the stopwatch is wrong. Neither an expiry nor a capture could be
+ * undone, so both wait until the hold has had its time or the date has come back.
+ */
 final class Holds {
     private static final int EXPIRIES_PER_TICK = 5000;
 
@@ -21,12 +25,14 @@ final class Holds {
     private final Header header;
     private final AccountBook book;
     private final Journal journal;
+    private final Leaps leaps;
 
-    Holds(Store store, Header header, AccountBook book, Journal journal) {
+    Holds(Store store, Header header, AccountBook book, Journal journal, Leaps leaps) {
         deadlines = new Rows<>(store, Table.DEADLINES, Rows.Present.class);
         this.header = header;
         this.book = book;
         this.journal = journal;
+        this.leaps = leaps;
     }
 
     /** The caller has checked the accounts and the funds. */
@@ -45,10 +51,15 @@ final class Holds {
             return Reply.Refused.of(Refusal.Reason.HOLD_NOT_FOUND);
         }
         if (journal.track(hold).sequel() == null) {
-            if (terms.expires() > header.clock) return action.apply(hold);
+            if (terms.expires() > header.clock || dueAt(hold) > header.clock) return action.apply(hold);
             release(hold, true);
         }
         return Reply.Refused.of(Refusal.Reason.HOLD_ENDED);
+    }
+
+    /** Whether an open hold may be past its expiry time. */
+    boolean isInDoubt(Cause.Hold terms) {
+        return terms.expires() <= leaps.dateMicros();
     }
 
     Recorded release(Recorded hold, boolean expired) {
@@ -67,8 +78,21 @@ final class Holds {
     void expireDue() {
         for (Rows.Row<Rows.Present> due : deadlines
                 .page(RowKeys.FIRST, key -> ByteBuffer.wrap(key).getLong() <= header.clock, EXPIRIES_PER_TICK).rows()) {
-            release(journal.read(RowKeys.positionOf(due.key())), true);
+            deadlines.delete(due.key());
+            Recorded hold = journal.read(RowKeys.positionOf(due.key()));
+            // A deadline that was put off outlives its hold.
+            if (journal.track(hold).sequel() != null) continue;
+            long at = dueAt(hold);
+            if (at > header.clock) {
+                deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());
+            } else {
+                release(hold, true);
+            }
         }
+    }
+
+    private long dueAt(Recorded hold) {
+        return ((Cause.Hold) hold.cause()).expires() + leaps.microsSince(hold.time());
     }
 
     private static byte[] deadline(Recorded hold) {

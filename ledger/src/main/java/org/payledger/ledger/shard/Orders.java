@@ -105,6 +105,7 @@ final class Orders {
 
     private Reply capture(Recorded hold, Order.Capture order, List<Fact> early, List<Aid> aids) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
+        if (holds.isInDoubt(terms)) return new Reply.Leapt();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
         return pay(new PaymentTerms(terms.customer(), terms.merchant(), order.amount(), order.fee(), terms.currency()),
                 order.metadata(), hold, early, aids);

@@ -15,6 +15,7 @@ public final class RowKeys {
     static final byte[] HEADER = {'h'};
     static final byte[] TERRITORY = {'t'};
     static final byte[] DOUBT = {'d'};
+    static final byte[] LEAP = {'l'};
     static final byte[] PACKED = {'p'};
 
     private static final int POSITION_BYTES = 6;

@@ -49,6 +49,7 @@ public final class Shard {
     private final Spans spans;
     private final Mending mending;
     private final Keys keys;
+    private final Leaps leaps;
     private final Holds holds;
     private final Anomalies anomalies;
     private final Payments payments;
@@ -78,7 +79,8 @@ public final class Shard {
         spans = new Spans(rules, header, territory, book, postings);
         mending = new Mending(territory, book, postings, spans);
         keys = new Keys(store, rules, header);
-        holds = new Holds(store, header, book, journal);
+        leaps = new Leaps(store);
+        holds = new Holds(store, header, book, journal, leaps);
         anomalies = new Anomalies(number, store, rules, header, journal);
         payments = new Payments(header, journal, postings, anomalies);
         early = new EarlyFacts(store, header, anomalies);
@@ -91,21 +93,23 @@ public final class Shard {
         lookahead = new Lookahead(store, header, book);
     }
 
-    /** Called before each {@link #begin}, with how often the quorum had been forced when the entry was proposed. */
-    public void noteForcedQuorums(int count) {
-        lost.noteForcedQuorums(count);
-    }
-
     /**
      * Starts a log entry. The clock moves forward even if the leader's has gone back.
      *
-     * @param stopwatch null in an entry of release 0.1.0, which is applied by that release's rules
+     * @param forcedQuorums how often the quorum had been forced when the entry was proposed
+     */
+    public void begin(long leaderClockMicros, Stopwatch stopwatch, int forcedQuorums) {
+        lost.noteForcedQuorums(forcedQuorums);
+        enter(leaderClockMicros, stopwatch, true);
+    }
+
+    /**
+     * Starts a log entry of release 0.1.0 or 0.2.0, which is applied by that release's rules.
+     *
+     * @param stopwatch null in one of 0.1.0
      */
     public void begin(long leaderClockMicros, @Nullable Stopwatch stopwatch) {
-        long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), leaderClockMicros);
-        leaveFor(time);
-        header.ageing.enter(stopwatch, header.clock, time);
-        arriveAt(time);
+        enter(leaderClockMicros, stopwatch, false);
     }
 
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
@@ -120,6 +124,7 @@ public final class Shard {
         long stamp = Frames.open(in);
         if (stamp >= header.clock) {
             leaveFor(stamp + 1);
+            leaps.note(header.clock, stamp + 1, true);
             header.ageing.follow(header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }
@@ -171,6 +176,15 @@ public final class Shard {
         if (header.clock > timeMicros) return false;
         cut = new Cut(timeMicros, action);
         return true;
+    }
+
+    private void enter(long date, @Nullable Stopwatch stopwatch, boolean notingLeaps) {
+        long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), date);
+        leaveFor(time);
+        leaps.enter(date, notingLeaps && header.clock > 0);
+        leaps.note(header.clock + header.ageing.seenUntil(stopwatch), time, header.ageing.watchedUntil(stopwatch));
+        header.ageing.enter(stopwatch, header.clock, time);
+        arriveAt(time);
     }
 
     private void leaveFor(long time) {

@@ -92,11 +92,66 @@ final class ClockJumpsTest extends LedgerScript {
         setDates(YEAR);
         sweepAfter(0);
         setDates(0);
-        applied(new Order.Hold(ann, shop, 100, USD, 600, Metadata.NONE));
+        hold(600);
         sweepAfter(590_000_000);
         assertThat(account(ann).held().signum()).isOne();
         sweepAfter(20_000_000);
         assertThat(account(ann).held().signum()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldOutlivesAJumpAndIsCapturedOnceTheClocksAreBack(boolean restart) {
+        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        setDates(YEAR);
+        if (restart) IntStream.range(0, 4).forEach(world::restart);
+        sweepAfter(0);
+        assertThat(held()).isEqualTo(100);
+        assertThatThrownBy(() -> submit(key, capture)).isInstanceOf(Unavailable.class);
+        setDates(0);
+        sweepAfter(500_000_000);
+        value(submit(key, capture));
+        sweepAfter(200_000_000);
+        assertThat(held()).isZero();
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    @Test
+    void anotherShardsJumpDoesNotEvenDelayACapture() {
+        Recorded hold = hold(600);
+        world.setDate(3, YEAR);
+        sweepAfter(0);
+        applied(new Order.Capture(hold.id(), 100, 0, Metadata.NONE));
+    }
+
+    /** This is also what a suspended machine sees, whose date is right. */
+    @Test
+    void whileTheDateStaysAheadEachHoldHasItsOwnTimeAndCanBeVoided() {
+        Recorded first = hold(600);
+        Recorded voided = hold(600);
+        setDates(DAY);
+        sweepAfter(300_000_000);
+        hold(600);
+        setDates(YEAR);
+        sweepAfter(280_000_000);
+        applied(new Order.Release(voided.id()));
+        assertThat(held()).isEqualTo(200);
+        world.pass(10_000_000);
+        assertThat(reason(submit(new Order.Capture(first.id(), 100, 0, Metadata.NONE))))
+                .isEqualTo(Refusal.Reason.HOLD_ENDED);
+        sweepAfter(290_000_000);
+        assertThat(held()).isEqualTo(100);
+        sweepAfter(10_000_000);
+        assertThat(held()).isZero();
+    }
+
+    @Test
+    void downtimeStillExpiresAHold() {
+        hold(600);
+        world.pass(DAY);
+        IntStream.range(0, 4).forEach(world::restart);
+        sweepAfter(0);
+        assertThat(held()).isZero();
     }
 
     @Test
@@ -112,6 +167,14 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(grown.await(caller.submit(key, topUp)).replayed()).isTrue();
         grown.pass(2 * DAY);
         assertThat(grown.await(caller.submit(key, topUp)).replayed()).isFalse();
+    }
+
+    private Recorded hold(long seconds) {
+        return applied(new Order.Hold(ann, shop, 100, USD, seconds, Metadata.NONE));
+    }
+
+    private long held() {
+        return account(ann).held().longValueExact();
     }
 
     private void claimOnly() {

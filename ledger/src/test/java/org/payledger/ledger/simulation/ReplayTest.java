@@ -57,7 +57,7 @@ final class ReplayTest {
         try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
             List<Recording> recordings = CODEC.decode(in.readAllBytes()).recordings();
             assertThat(recordings).isNotEmpty();
-            recordings.forEach(ReplayTest::replay);
+            recordings.forEach(then -> replay(then, file.endsWith("0.2.0.gz")));
         }
     }
 
@@ -85,10 +85,17 @@ final class ReplayTest {
         }
     }
 
-    private static void replay(Recording then) {
+    private static void replay(Recording then, boolean uncounted) {
         MemoryStore store = new MemoryStore();
         Shard shard = new Shard(then.shard, then.rules, then.genesis, store);
-        then.log.forEach(entry -> entry.applyTo(shard));
+        for (SimulatedShard.LogEntry entry : then.log) {
+            if (uncounted) {
+                shard.begin(entry.clock(), entry.stopwatch());
+            } else {
+                shard.begin(entry.clock(), entry.stopwatch(), 0);
+            }
+            entry.finishOn(shard);
+        }
         assertThat(hashes(store)).as("shard %d of seed %d", then.shard, then.seed).containsAll(then.hashes);
     }
 

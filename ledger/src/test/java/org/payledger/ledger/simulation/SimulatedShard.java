@@ -22,8 +22,7 @@ final class SimulatedShard {
     private record Pending(byte[] frame, Consumer<byte[]> reply) {}
 
     public record LogEntry(long clock, Stopwatch stopwatch, List<byte[]> frames) {
-        void applyTo(Shard follower) {
-            follower.begin(clock, stopwatch);
+        void finishOn(Shard follower) {
             frames.forEach(frame -> follower.apply(frame, false));
             follower.end();
         }
@@ -104,8 +103,9 @@ final class SimulatedShard {
         MemoryStore copy = new MemoryStore();
         Shard follower = open.apply(copy);
         for (int i = 0; i < log.size(); i++) {
-            follower.noteForcedQuorums(forcedAt.get(i));
-            log.get(i).applyTo(follower);
+            LogEntry entry = log.get(i);
+            follower.begin(entry.clock, entry.stopwatch, forcedAt.get(i));
+            entry.finishOn(follower);
         }
         return copy;
     }
@@ -118,8 +118,7 @@ final class SimulatedShard {
                 batch.stream().map(Pending::frame).toList());
         log.add(entry);
         forcedAt.add(forcedQuorums);
-        shard.noteForcedQuorums(forcedQuorums);
-        shard.begin(entry.clock, entry.stopwatch);
+        shard.begin(entry.clock, entry.stopwatch, forcedQuorums);
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
         shard.end();
         committed.run();

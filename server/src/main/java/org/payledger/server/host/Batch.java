@@ -3,7 +3,9 @@ package org.payledger.server.host;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 
 /**
@@ -12,20 +14,29 @@ import org.payledger.ledger.shard.Stopwatch;
  */
 record Batch(long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums, List<Frame> frames) {
     private static final byte UNTIMED = 1;
-    private static final byte UNFORCED = 2;
     private static final byte VERSION = 3;
+    /** The count in an entry of an earlier release. */
+    private static final int UNCOUNTED = -1;
 
     byte[] encode() {
-        byte version = stopwatch == null ? UNTIMED : forcedQuorums == 0 ? UNFORCED : VERSION;
-        int size = 1 + (stopwatch == null ? 1 : 3) * Long.BYTES + (version == VERSION ? Integer.BYTES : 0);
+        Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest version is written");
+        int size = 1 + 3 * Long.BYTES + Integer.BYTES;
         for (Frame frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
-        ByteBuffer entry = ByteBuffer.allocate(size).put(version).putLong(clockMicros);
-        if (stopwatch != null) entry.putLong(stopwatch.run()).putLong(stopwatch.micros());
-        if (version == VERSION) entry.putInt(forcedQuorums);
+        ByteBuffer entry = ByteBuffer.allocate(size).put(VERSION).putLong(clockMicros).putLong(reading.run())
+                .putLong(reading.micros()).putInt(forcedQuorums);
         for (Frame frame : frames)
             entry.putLong(frame.id()).putInt(frame.size()).put(frame.calls());
         return entry.array();
+    }
+
+    /** Starts the entry on a shard, by the rules of the release that wrote it. */
+    void beginOn(Shard shard) {
+        if (stopwatch == null || forcedQuorums == UNCOUNTED) {
+            shard.begin(clockMicros, stopwatch);
+        } else {
+            shard.begin(clockMicros, stopwatch, forcedQuorums);
+        }
     }
 
     static Batch decode(ByteBuffer entry) {
@@ -36,7 +47,7 @@ record Batch(long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
         }
         long clockMicros = entry.getLong();
         Stopwatch stopwatch = version == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
-        int forcedQuorums = version == VERSION ? entry.getInt() : 0;
+        int forcedQuorums = version == VERSION ? entry.getInt() : UNCOUNTED;
         List<Frame> frames = new ArrayList<>();
         while (entry.hasRemaining()) {
             long id = entry.getLong();

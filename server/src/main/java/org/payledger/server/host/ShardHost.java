@@ -188,8 +188,7 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
-                shard.noteForcedQuorums(batch.forcedQuorums());
-                shard.begin(batch.clockMicros(), batch.stopwatch());
+                batch.beginOn(shard);
                 for (Frame frame : batch.frames()) {
                     byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());
                     if (callers != null) callers.get(answered++).reply(reply);
