@@ -20,7 +20,6 @@ changed. A shard keeps at most 32 gaps; less than 1/1024 of the window (84 s) wa
 - The window for a first execution stays in ledger time, so a payment is always made a whole retention before its claim can
   be forgotten. A claim whose window has passed with no result can never get one, so the key's shard may safely replace it:
   with a fresh one if by its own count less than the window has passed, and otherwise with one that holds the refusal.
-- Holds keep their stated expiry time. Stretching it would let one be captured after the time that its caller was given.
 
 **Wrong guesses.**
 
@@ -36,3 +35,23 @@ changed. A shard keeps at most 32 gaps; less than 1/1024 of the window (84 s) wa
   claim replaced that.
 - The store took its bucket width from the distance to the horizon, which now changes with every gap. It is given the
   key's life instead.
+
+## Holds
+
+Holds were first left to expire with a jump, since stretching them would let one be captured after the time that its caller
+was given. But an expiry cannot be undone, so one bad time server ended every open hold of a ledger.
+
+| Option | Why not |
+|---|---|
+| Age holds like keys, and allow captures meanwhile | A suspended machine looks like a jump, and there the date is right: the capture would be late |
+| Use the keys' gaps, and refuse captures meanwhile | They include downtime and up to 84 s of loose time. Every stop, even an upgrade, would delay releases |
+| Cap ledger time's pace | As above |
+| **Put off the release by the leaps since the hold was placed; let the leader's date decide a capture** | Chosen |
+
+A **leap** is a step of over a second that a running stopwatch did not see, or that another shard's time caused. Between a hold's
+`expires` and its real end, the shard does nothing that cannot be undone unless both clocks allow it. Whichever is wrong, that
+costs only time. Each leap is one row, and a deadline moves only when it falls due, so no stored row changed. Entries of earlier
+releases note no leap, and replay as they first ran. Four cases of `ClockJumpsTest` fail without it.
+
+**Not cured.** Between two leaders no stopwatch runs. A step there counts as a leap only beyond seven days, which catches a
+machine that boots in the wrong year and spares a weekend's stop. A smaller jump at that very moment still ages holds.

@@ -23,7 +23,9 @@ simulation mends again and again with nothing lost, to show that late and repeat
 
 A claim could be lost while its payment survived on another shard, so a client's ordinary retry paid again. This was first
 left to `verify`, on the wrong guess that a claim cannot be rebuilt since a result holds neither its key's slot nor its
-fingerprint. But the order can be read back from its transaction, and the slot is the digest's or a named account's.
+fingerprint. But the order can be read back from its transaction, and the slot is the digest's unless the key has a tag.
+Trying the slot of each account in the transaction missed tags such as `{basket-7}`, so a result now keeps the slot of a key
+that is tagged for another shard. No other result grows.
 
 | Option | Why not |
 |---|---|
@@ -38,5 +40,5 @@ every replica and across crashes. Results are stored in order of claim time, so 
 On three real nodes, all killed under load with one survivor's shard put back by 3 s and then forced, sending every key again
 under 0.2.0 paid 729, 748 and 876 of about 12,000 twice. With the change, three runs paid none twice.
 
-**Not mended.** A key whose tag names no account of its transaction. A second step that a node holds back from before the
+**Not mended.** A tagged key that an earlier release paid. A second step that a node holds back from before the
 failure until after the search. Lost steps of a move of slots.

@@ -37,6 +37,8 @@ public final class Header {
     long sealTime;
     long overduePosition;
     long parkedKeys;
+    /** Not stored. False during a log entry of release 0.1.0 or 0.2.0, which must make the rows that it first made. */
+    boolean latestRules;
     final List<Long> openAnomalies;
     final Ageing ageing;
 

@@ -78,23 +78,16 @@ final class KeyedOrders {
         if (keys.forgotten(command.claimTime())) return new Reply.Forgotten();
         byte[] row = RowKeys.key(command.key());
         byte[] resultRow = RowKeys.result(command.claimTime(), command.key().digest());
-        switch (keys.results.get(resultRow)) {
-            case KeyResult.Posted posted -> {
-                return new Reply.Posted(journal.read(posted.position()), true);
-            }
-            case KeyResult.Refused refused -> {
-                return new Reply.Refused(refused.refusal(), true);
-            }
-            case null -> {
-            }
-        }
+        KeyResult first = keys.results.get(resultRow);
+        if (first instanceof KeyResult.Refused(Refusal refusal)) return new Reply.Refused(refusal, true);
+        if (first != null) return new Reply.Posted(journal.read(first.position()), true);
         if (keys.pastWindow(command.claimTime()) && header.ageing.timed()) return new Reply.Lapsed();
         List<Fact> facts = EarlyFacts.union(command.early(), early.parked(row));
         Reply reply = keys.pastWindow(command.claimTime())
                 ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
                 : orders.execute(command, facts);
         if (reply instanceof Reply.Posted(Recorded recorded, _)) {
-            keys.results.put(resultRow, new KeyResult.Posted(recorded.position()));
+            keys.results.put(resultRow, posted(command.key(), recorded.position()));
             if (!facts.isEmpty() && recorded.cause() instanceof Cause.Payment) early.unpark(row, facts, false);
         } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
             keys.results.put(resultRow, new KeyResult.Refused(refusal));
@@ -121,10 +114,17 @@ final class KeyedOrders {
         }
         if (keys.forgotten(claimTime)) return new Reply.Forgotten();
         return switch (keys.result(key, claimTime)) {
-            case KeyResult.Posted posted -> new Reply.Found(journal.track(journal.read(posted.position())));
             case KeyResult.Refused refused -> new Reply.Refused(refused.refusal(), true);
             case null -> Reply.ABSENT;
+            case KeyResult posted -> new Reply.Found(journal.track(journal.read(posted.position())));
         };
+    }
+
+    private KeyResult posted(KeyHash key, long position) {
+        boolean needsSlot = key.slot() != KeyHash.untaggedSlot(key.digest()) && !territory.owns(key.slot());
+        return needsSlot && header.latestRules
+                ? new KeyResult.Tagged(position, key.slot())
+                : new KeyResult.Posted(position);
     }
 
     private void put(KeyHash key, byte[] row, Claim claim) {

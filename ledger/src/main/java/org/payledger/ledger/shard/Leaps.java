@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -15,17 +16,24 @@ final class Leaps {
     private static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
 
     private final Rows<Gap> rows;
+    private final Header header;
     private long dateMicros;
-    private boolean noting;
 
-    Leaps(Store store) {
+    Leaps(Store store, Header header) {
+        this.header = header;
         rows = new Rows<>(store, Table.REGISTERS, Gap.class);
     }
 
-    /** Starts a log entry. Those of earlier releases note nothing, so that they are replayed as they first ran. */
-    void enter(long leaderClockMicros, boolean notes) {
+    /** Starts a log entry, which is about to take the shard's clock to a time. */
+    void enter(long leaderClockMicros, @Nullable Stopwatch stopwatch, long time) {
         dateMicros = leaderClockMicros;
-        noting = notes;
+        note(header.clock + header.ageing.seenUntil(stopwatch), time,
+                header.ageing.watchedUntil(stopwatch) ? TOLERANCE_MICROS : LONGEST_OUTAGE_MICROS);
+    }
+
+    /** Called before another shard's time carries the clock forward. */
+    void follow(long time) {
+        note(header.clock, time, TOLERANCE_MICROS);
     }
 
     /** The leader's date in this entry. Unlike ledger time, it comes back after a jump. */
@@ -33,15 +41,13 @@ final class Leaps {
         return dateMicros;
     }
 
-    /** @param watched whether a stopwatch ran throughout, and did not see this stretch pass */
-    void note(long from, long to, boolean watched) {
-        long least = watched ? TOLERANCE_MICROS : LONGEST_OUTAGE_MICROS;
-        if (noting && to - from > least) rows.put(key(to), new Gap(from, to));
-    }
-
     long microsSince(long time) {
         return rows.page(key(time + 1), key -> RowKeys.startsWith(key, RowKeys.LEAP), Integer.MAX_VALUE).rows().stream()
                 .mapToLong(row -> row.value().length()).sum();
+    }
+
+    private void note(long from, long to, long beyondMicros) {
+        if (to - from > beyondMicros && header.latestRules && header.clock > 0) rows.put(key(to), new Gap(from, to));
     }
 
     private static byte[] key(long end) {

@@ -5,7 +5,6 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
@@ -17,7 +16,6 @@ import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
@@ -88,29 +86,16 @@ final class LostClaims {
         Rows.Page<KeyResult> page = keys.results.page(from, key -> claimTimeOf(key) <= query.until(), RESULTS_PER_PAGE);
         List<Parcel> claims = new ArrayList<>();
         for (Rows.Row<KeyResult> row : page.rows()) {
-            if (!(row.value() instanceof KeyResult.Posted(long position))) continue;
-            Recorded recorded = journal.read(position);
             Digest key = RowKeys.digestOf(row.key());
+            // This is wrong for a key that is tagged for this shard, but nothing looks for its claim there.
+            int slot = row.value() instanceof KeyResult.Tagged tagged ? tagged.slot() : KeyHash.untaggedSlot(key);
+            if (row.value() instanceof KeyResult.Refused || !query.doubt().covers(slot)) continue;
             long time = claimTimeOf(row.key());
-            slotsOf(key, recorded).filter(query.doubt()::covers).forEach(slot -> claims.add(new Parcel.OfClaim(
-                    new KeyHash(slot, key),
-                    new Claim(Fingerprints.of(sha256, orderOf(recorded, key, time)), territory.shard, time))));
+            Order order = orderOf(journal.read(row.value().position()), key, time);
+            claims.add(new Parcel.OfClaim(new KeyHash(slot, key),
+                    new Claim(Fingerprints.of(sha256, order), territory.shard, time)));
         }
         return new Reply.Parcels(claims, page.next());
-    }
-
-    /**
-     * A result does not say whether its key had a tag, so the key is claimed as if it had none, and as if it named each
-     * account of the transaction. Nothing ever looks for the wrong ones.
-     */
-    private static IntStream slotsOf(Digest key, Recorded recorded) {
-        List<String> accounts = switch (recorded.cause()) {
-            case Cause.Hold hold -> List.of(hold.customer(), hold.merchant());
-            case Cause.HoldEnd end -> List.of(end.terms().customer(), end.terms().merchant());
-            default -> recorded.entries().stream().map(Entry::account).toList();
-        };
-        return IntStream.concat(IntStream.of(KeyHash.untaggedSlot(key)), accounts.stream().mapToInt(SlotMap::slotOf))
-                .distinct();
     }
 
     private static Order orderOf(Recorded recorded, Digest key, long claimTime) {

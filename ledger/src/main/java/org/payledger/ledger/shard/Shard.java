@@ -79,7 +79,7 @@ public final class Shard {
         spans = new Spans(rules, header, territory, book, postings);
         mending = new Mending(territory, book, postings, spans);
         keys = new Keys(store, rules, header);
-        leaps = new Leaps(store);
+        leaps = new Leaps(store, header);
         holds = new Holds(store, header, book, journal, leaps);
         anomalies = new Anomalies(number, store, rules, header, journal);
         payments = new Payments(header, journal, postings, anomalies);
@@ -124,7 +124,7 @@ public final class Shard {
         long stamp = Frames.open(in);
         if (stamp >= header.clock) {
             leaveFor(stamp + 1);
-            leaps.note(header.clock, stamp + 1, true);
+            leaps.follow(stamp + 1);
             header.ageing.follow(header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }
@@ -178,11 +178,11 @@ public final class Shard {
         return true;
     }
 
-    private void enter(long date, @Nullable Stopwatch stopwatch, boolean notingLeaps) {
+    private void enter(long date, @Nullable Stopwatch stopwatch, boolean latestRules) {
+        header.latestRules = latestRules;
         long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), date);
         leaveFor(time);
-        leaps.enter(date, notingLeaps && header.clock > 0);
-        leaps.note(header.clock + header.ageing.seenUntil(stopwatch), time, header.ageing.watchedUntil(stopwatch));
+        leaps.enter(date, stopwatch, time);
         header.ageing.enter(stopwatch, header.clock, time);
         arriveAt(time);
     }

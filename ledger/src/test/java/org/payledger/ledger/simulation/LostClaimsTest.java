@@ -63,6 +63,7 @@ final class LostClaimsTest {
         submit(new Order.Capture(submit(new Order.Hold(ann, shop, 50, USD, 600, NOTE)), 40, 1, NOTE));
         submit(new Order.Release(submit(new Order.Hold(ann, shop, 50, USD, 700, Metadata.NONE))));
         submit("{" + shop + "}tagged", payment);
+        submit("{" + name("basket", tag -> isLosers("{" + tag + "}")) + "}tagged", payment);
 
         force();
         tend();

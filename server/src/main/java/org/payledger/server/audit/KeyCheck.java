@@ -90,7 +90,7 @@ final class KeyCheck {
                 .sorted(Arrays::compareUnsigned)
                 .mapToLong(key -> {
                     byte[] row = view.get(Table.RESULTS, key);
-                    return row != null && RESULT.decode(row) instanceof KeyResult.Posted(long position) ? position : 0;
+                    return row == null ? 0 : RESULT.decode(row).position();
                 }).toArray();
         synchronized (this) {
             for (long position : positions) {
