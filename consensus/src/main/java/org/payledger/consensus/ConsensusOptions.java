@@ -14,8 +14,4 @@ import java.time.Duration;
  * @param thrifty whether a leader sends at once only to a majority, which saves packets and hides a slow follower later
  */
 public record ConsensusOptions(Path directory, Path witnessDirectory, Duration electionTimeout,
-        long checkpointLogBytes, boolean thrifty) {
-    public ConsensusOptions(Path directory, Path witnessDirectory) {
-        this(directory, witnessDirectory, Duration.ofMillis(200), 128L << 20, false);
-    }
-}
+        long checkpointLogBytes, boolean thrifty) {}

@@ -150,7 +150,8 @@ class ReplicationBench {
         var network = new NettyNetwork(node, new byte[32], null, addresses::get, 1);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         addresses.put(node, new Address(loopback.getHostAddress(), network.listen(new InetSocketAddress(loopback, 0))));
-        var options = new ConsensusOptions(root.resolve("data-" + node), root.resolve("witness-" + node));
+        var options = new ConsensusOptions(root.resolve("data-" + node), root.resolve("witness-" + node),
+                Duration.ofMillis(200), 128L << 20, false);
         Consensus consensus = Consensus.start(options, node == 1 ? new Silenceable(network) : network);
         nodes.add(consensus);
         networks.add(network);
