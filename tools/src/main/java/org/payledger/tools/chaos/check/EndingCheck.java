@@ -23,10 +23,12 @@ final class EndingCheck {
     private static final Duration EXPIRY_ALLOWANCE = Duration.ofSeconds(30);
 
     private final Map<String, Commit> endings = new HashMap<>();
+    private final Jumps jumps;
     private final Findings findings;
 
     EndingCheck(Journal journal, Outcomes outcomes, Findings findings) {
         this.findings = findings;
+        jumps = new Jumps(journal);
         for (Commit commit : journal.commits()) {
             String hold = Books.endedHold(commit);
             if (hold != null) holdEnded(commit, outcomes.byTransaction().get(hold));
@@ -60,9 +62,13 @@ final class EndingCheck {
             return;
         }
         Instant expires = placed.reply().as(Hold.class).expires();
+        Instant time = commit.transaction().time();
+        Duration life = Duration.ofSeconds(hold.expiresInSeconds());
+        Duration mostRealAge = Duration.ofNanos(commit.window().end() - placed.window().start());
         boolean right = switch (commit.cause()) {
-            case Capture capture -> capture.amount() <= hold.amount() && !commit.transaction().time().isAfter(expires);
-            case null -> !commit.transaction().time().isBefore(expires);
+            case Capture capture -> capture.amount() <= hold.amount()
+                    && (!time.isAfter(expires) || jumps.leastAge(expires.minus(life), commit).compareTo(life) <= 0);
+            case null -> !time.isBefore(expires) && mostRealAge.plus(EXPIRY_ALLOWANCE).compareTo(life) >= 0;
             default -> true;
         };
         findings.expect(HOLDS, right, () -> commit + " may not end " + placed);

@@ -42,6 +42,7 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 this::reusedKey, this::newAccount, this::batch, this::wrongAccounts, this::read, this::read);
         stories.get(random.nextInt(stories.size())).run();
         if (random.nextInt(stories.size()) == 0) unnamedRefunds();
+        if (random.nextInt(4 * stories.size()) == 0) longHold();
     }
 
     /** Facts come in any order, repeat and contradict each other, often after the merchant was paid out. */
@@ -147,6 +148,14 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 caller.send(end, _ -> caller.send(new ReadHold(id)));
             }));
         });
+    }
+
+    /** It is open through a fault, and no jump of the clocks may end it. */
+    private void longHold() {
+        String customer = shopper(random);
+        var hold = new PlaceHold(key(customer), customer, smallMerchant(random), amount(), CONTENDED, 86_400);
+        whenApplied(hold, id -> caller.later(random.nextInt(5000),
+                () -> caller.send(new Capture(newId(random), id, hold.amount(), 0))));
     }
 
     /** One key with other payers, other metadata or another operation, at once or later. */

@@ -199,8 +199,20 @@ class CheckerTest {
         breaks(HOLDS, late);
         breaks(TRUE_REFUSALS, held(400).ask(capture, refused(422, "hold_ended")));
         breaks(HOLDS, held(400).postHoldEnd("hold_1"));
-        breaks(HOLDS, held(400).ask(end, created("hold_1")).postHoldEnd("hold_1").ask(capture, created("pay_2")).post(0,
-                "pay_2", "payment", entries("ann -300, shop 300")));
+        breaks(HOLDS, captured(held(400).ask(end, created("hold_1")).postHoldEnd("hold_1")));
+    }
+
+    @Test
+    void onlyRealTimeAgesAHold() {
+        holds(captured(held(400).pass(0, 1_000_000)));
+        breaks(HOLDS, captured(held(400).pass(100, 90)));
+        Story aged = held(400).pass(0, 1_000_000);
+        for (int second = 0; second < 90; second++)
+            aged.ask(payout("p" + second, 1), created("trf_" + second)).post(0, "trf_" + second, "transfer",
+                    entries("shop -1, funding:USD 1"));
+        breaks(HOLDS, captured(aged));
+        holds(expired(held(400).pass(100, 90)));
+        breaks(HOLDS, expired(held(400).pass(0, 1_000_000)));
     }
 
     @Test
@@ -265,6 +277,17 @@ class CheckerTest {
                 .ask(new Operation.PlaceHold("k2", "ann", "shop", amount, "USD", 60),
                         shown(201, new Views.Hold("hold_1", "open", time(60), null)))
                 .post(0, "hold_1", "hold", List.of());
+    }
+
+    private static Story captured(Story story) {
+        return story.ask(new Operation.Capture("k4", "hold_1", 300, 0), created("pay_2")).post(0, "pay_2", "payment",
+                entries("ann -300, shop 300"));
+    }
+
+    /** The later transfer shows by when the hold had ended. */
+    private static Story expired(Story story) {
+        return story.postHoldEnd("hold_1").ask(payout("k5", 1), created("trf_k5")).post(0, "trf_k5", "transfer",
+                entries("shop -1, funding:USD 1"));
     }
 
     private static Story snapshot(Story story, int asOf) {

@@ -49,6 +49,13 @@ final class Story {
         return this;
     }
 
+    /** Lets time pass, for the clients and in the ledger. */
+    Story pass(int realSeconds, int ledgerSeconds) {
+        now += realSeconds * 1_000_000_000L;
+        transactions += ledgerSeconds;
+        return this;
+    }
+
     Window next() {
         now += 10;
         return new Window(now, now + 5);

@@ -1,0 +1,39 @@
+package org.payledger.tools.chaos.check;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import org.payledger.tools.chaos.check.Journal.Commit;
+
+/** What the feed shows of jumps in ledger time, which age no hold. */
+record Jumps(Journal journal) {
+    private static final Duration LONGEST_COUNTED_STEP = Duration.ofSeconds(1);
+
+    /**
+     * The ledger time up to a commit that must count as having passed. That is all of it, unless ledger time has outrun
+     * the clients' own. From then on, any long step on the commit's partition may have been a jump.
+     */
+    Duration leastAge(Instant since, Commit commit) {
+        Duration age = Duration.between(since, timeOf(commit));
+        if (!isAhead(commit)) return age;
+        List<Commit> partition = journal.partitions().stream().filter(commits -> commits.contains(commit)).findAny()
+                .orElseThrow();
+        for (int i = partition.indexOf(commit); i > 0 && timeOf(partition.get(i)).isAfter(since); i--) {
+            Duration step = Duration.between(timeOf(partition.get(i - 1)), timeOf(partition.get(i)));
+            if (step.compareTo(LONGEST_COUNTED_STEP) > 0) age = age.minus(step);
+        }
+        return age;
+    }
+
+    private boolean isAhead(Commit commit) {
+        Commit first = journal.partitions().stream().flatMap(commits -> commits.stream().limit(1))
+                .min(Comparator.comparing(Jumps::timeOf)).orElseThrow();
+        Duration real = Duration.ofNanos(commit.window().end() - first.window().start());
+        return Duration.between(timeOf(first), timeOf(commit)).compareTo(real.plus(LONGEST_COUNTED_STEP)) > 0;
+    }
+
+    private static Instant timeOf(Commit commit) {
+        return commit.transaction().time();
+    }
+}
