@@ -107,6 +107,9 @@ class ApiKeysTest {
                     status(restarted, Secrets.newApiKey()), status(emptied, ROOT_KEY)))
                     .containsExactly(200, 200, 401, 503, 503);
             assertThat(emptied.call("GET", "/health", "").status()).isEqualTo(503);
+            assertThat(emptied.get("/v1/feed").text("detail")).endsWith(TestNode.TROUBLE);
+            assertThat(emptied.call("GET", "/v1/feed", "", bearer(Secrets.newApiKey())).text("detail"))
+                    .doesNotContain(TestNode.TROUBLE);
         }
     }
 

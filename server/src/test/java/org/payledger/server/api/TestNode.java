@@ -30,6 +30,7 @@ import org.payledger.server.http.Wire.Answer;
  */
 public final class TestNode implements AutoCloseable {
     static final String ROOT_KEY = Secrets.newApiKey();
+    static final String TROUBLE = "That shard waits for node 2";
     private static final String WEBHOOK_SECRET = Secrets.newWebhookSecret();
     private static final WebhookSigner SIGNER = new WebhookSigner(WEBHOOK_SECRET);
 
@@ -50,7 +51,7 @@ public final class TestNode implements AutoCloseable {
                         NioServerSocketChannel.class, null, Limits.DEFAULT),
                 ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"),
-                () -> CompletableFuture.completedFuture("")),
+                () -> CompletableFuture.completedFuture(TROUBLE)),
                 routes);
         wire = new Wire(server.address());
     }
