@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbound extends Link {
     /** The other end closes an idle link first, so a link that is silent for this long has lost its other end. */
     private static final long ABANDONED_MILLIS = 2 * Outbound.IDLE_MILLIS;
-    private static final int HOLD_PERCENT = 25;
+    private static final int HOLD_PERCENT = 50;
 
     private final Services services;
     private final Complaints complaints;

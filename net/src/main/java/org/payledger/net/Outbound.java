@@ -20,7 +20,7 @@ final class Outbound extends Link {
     private static final long LANE_BYTES = 2L * Network.MAX_PAYLOAD_BYTES;
     private static final long NODE_BYTES = 256L << 20;
     private static final int MAX_CALLS = 65_536;
-    private static final int HOLD_PERCENT = 50;
+    private static final int HOLD_PERCENT = 100;
     static final long PING_MILLIS = 500;
     /**
      * Unanswered pings after which the link is replaced. TCP backs off during a partition, so the old connection would
