@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Disturbs a local cluster under `payledger bench`, and prints what clients saw.
-# Needs Linux, curl, 32 cores, and the 24 ports from PORT (default 7400).
+# Needs Linux, curl, 32 cores, and the 6 ports from PORT (default 7400).
 #
-#   tools/drills/cluster.sh overload|grow
+#   tools/drills/cluster.sh overload
 set -euo pipefail
 
 payledger=${PAYLEDGER:-$(dirname "$0")/../../payledger}
@@ -67,24 +67,8 @@ overload)
   echo "steady, p99 ms: $(column steady 8)"
   echo "elections: $(($(elections) - before)); resident MB: $(($(ps -o rss= -p "${pids[0]}") / 1024))"
   ;;
-grow)
-  found 2
-  load before --flat-out --in-flight 10000 --warm-up 20 --seconds 5
-  report before
-  load growing --rate "${RATE:-5000}" --warm-up 2 --seconds 60
-  measuring growing
-  SECONDS=0
-  "$payledger" cluster add --dir "$dir" $(for node in {3..11}; do address "$node"; done) >/dev/null
-  for node in {3..11}; do start "$node"; done
-  "$payledger" cluster wait --dir "$dir" >/dev/null 2>&1
-  "$payledger" cluster shards --dir "$dir" 12 >/dev/null 2>&1
-  echo "grown in $SECONDS s"
-  report growing
-  load after --flat-out --in-flight 40000 --warm-up 20 --seconds 5
-  report after
-  ;;
 *)
-  echo "usage: $0 overload|grow" >&2
+  echo "usage: $0 overload" >&2
   exit 2
   ;;
 esac
