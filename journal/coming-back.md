@@ -78,6 +78,30 @@ once. So two founders go on if the third never appears.
 For the group of four, a dead member is now removed before its successor joins. The price is that it cannot come back to
 help during the copy.
 
+## The first start
+
+A start of 960 nodes found no leader for shard 0, because one of its three machines was unresponsive. Two founders of an added
+shard go on without the third, so why not those that `init` wrote?
+
+Because their directories can be copied twice. Suppose that C never starts, and A and B take payments. B stops, A loses its disk, and
+the operator copies A's directory again, as on the first day. Then C starts. A and C now hold exactly what two new founders hold, and
+would begin a second history. A founder of an added shard escapes this by having read a current map without that shard.
+
+| option | why not |
+|---|---|
+| Go on with two after a timeout | The story above, with one lost disk |
+| A token from `init` that the first start uses up | It is copied again with the directory |
+| Trust the directory for an hour after `init` | Narrows the story without ending it, and rests on clocks |
+| Record on shard 0 that a shard began without a founder | Cannot help shard 0, which every request needs. Two directories that are copied again would still begin anew |
+| **Wait, and say for whom** | Chosen. Only the operator knows that the cluster is new, and `force-quorum` is the way to say so |
+
+None of the first four was built. Saying it took three changes. The replica had blamed its disk, and now says that it is new. Without
+shard 0 no key can be checked, so `status` itself got 503; that answer now carries the reports of shard 0's nodes, for the cluster's
+first key alone. And the client had reported its last failure, which was often only that it could not connect.
+
+Reading this path also showed that each waiting node asked for the API keys and the map again within 100 ms of every failure, all
+of them at shard 0's three nodes. Those pauses now grow with the number of shards. We did not measure what that had cost.
+
 ## Evidence
 
 `ComingBackTest` runs six mishaps through the scenario above, and checks that nobody is elected until B returns.

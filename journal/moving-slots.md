@@ -21,6 +21,29 @@ Entries stay where they are. The old home becomes a part of the account, hands o
 a moved customer is read and debited on one shard, as before. Every step can be repeated by anyone, so the source's
 janitor simply starts an abandoned move again.
 
+## How much to move at once
+
+On separate one-core machines, 0.2.0 grew from 3 to 12 nodes and shards with a longest wait of 1.87 s, against a goal of 1 s. A
+move of 4,000 rows paused its slots for thirteen steps in a row, each a round trip to a busy shard. A new shard's first moves also ran on
+code that its JVM had not compiled, and its leader could change in the middle of one.
+
+| option | result |
+|---|---|
+| Aim at 150 ms for a whole move | Shrank to one slot on a busy machine; see [placement](placement.md#what-failed) |
+| 4,000 rows, always (0.2.0) | Longest wait 535, 1,051 and 1,414 ms. Slots spread in 29-48 s |
+| **Aim at a pause of 100 ms, but never below one page of rows.** Each new shard starts at 50 rows, grows by a third with each move, and first settles on its leader | Longest wait 308, 309 and 378 ms. Slots spread in 47-77 s |
+
+The figures are from `tools/drills/small-growth.sh` on seven cores of a busy machine, with the two versions in turn. They compare
+ac51bdf with e09a8f1 or later, so they include the other changes between those. The floor is what the first option lacked: less than a
+page takes as many round trips.
+
+The same runs say nothing about throughput after growth. Nine nodes shared three cores, and both versions were slower with
+twelve nodes than with three. In one run of 0.2.0 that overload changed leaders, and `bench` counted a first answer that was marked
+as a replay, which [the promises](../docs/promises.md) allow during a fault.
+
+Not solved: a slot cannot be split, so at 60 million accounts the smallest move is about as large as the one that was too slow.
+Growth has not been measured at that size.
+
 ## What failed
 
 - **Slots that came back.** A moved slots to B, and B moved them back before A had ended its move. A repeated step of the

@@ -34,4 +34,16 @@ replicas. One death among 300 nodes then copies at most three replicas.
 - **Rebuilding had no limit.** With zones kept apart, the last live node of a failed zone would have been given a replica of
   every shard. Found by reading. At most half of a zone is now rebuilt without an operator.
 - **Nodes that started together caused a wasted copy.** Each start changes the goals, and a copy began for the first of
-  them. A leader now acts only on a goal that is 2 s old.
+  them. A leader now acts only on a goal that is 2 s old, or 10 s while other added nodes have yet to start.
+- **Nodes that started together fought over the map.** Each marks itself active by compare-and-set, so n of them could each read
+  and write the whole map n times. A loser now waits for a random time that doubles, up to 10 s.
+- **Every ping that showed a difference sent the whole map both ways**, and a dozen nodes announce each version. A ping now names its version, and a
+  node fetches a later one from one peer at a time. `GossipTest` holds a change to at most two copies for each node. A map is still pushed to a node that
+  does not fetch it, since it cannot call a peer that its own map lacks.
+- **A node with no replica passed for warm.** Its compiler was calm because it had run nothing, so it could be made leader as soon
+  as its first copy ended. Warmth now counts from its first replica.
+
+## Known limits
+
+Each move of slots is one change of the whole map, which reaches every node, and moves run one at a time. Adding hundreds of
+shards to a large cluster would be slow, and has not been tried.
