@@ -108,7 +108,7 @@ public final class ChaosCommand implements Callable<Integer> {
             if (!defaultSettings) bed.hurry();
             bed.start(chosen);
             boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), directory, (trial, clients) -> {
-                var nemesis = new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff);
+                var nemesis = new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff, clients::keepWritesFrom);
                 trial.inflict(nemesis, chosen, Duration.ofSeconds(seconds));
                 trial.inflict(nemesis, last, Duration.ZERO);
             });

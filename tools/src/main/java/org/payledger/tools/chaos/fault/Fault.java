@@ -14,6 +14,8 @@ public enum Fault {
     PAUSE,
     /** One node cannot reach the others, nor they it. Clients still reach every node. */
     PARTITION,
+    /** A partition of a node that gets only reads, so that no stuck write holds back a stale one. */
+    PARTITION_READS,
     /** One node is deaf or mute to the others. */
     ONE_WAY,
     /** Two nodes cannot reach each other, but the rest reach both. */
@@ -60,7 +62,7 @@ public enum Fault {
 
     boolean needsProxies() {
         return switch (this) {
-            case PARTITION, ONE_WAY, BRIDGE, CUT_REQUESTS, EMPTY_DISK_BEHIND, OLD_DISK_BEHIND -> true;
+            case PARTITION, PARTITION_READS, ONE_WAY, BRIDGE, CUT_REQUESTS, EMPTY_DISK_BEHIND, OLD_DISK_BEHIND -> true;
             default -> false;
         };
     }

@@ -21,8 +21,10 @@ import java.util.random.RandomGenerator;
  * victims and lengths.
  *
  * @param cutOffClients starts and ends the clients' outage
+ * @param keepWritesFrom makes clients send these nodes only reads, until its next call
  */
-public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cutOffClients) {
+public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cutOffClients,
+        Consumer<List<Integer>> keepWritesFrom) {
     private static final Duration STORM = Duration.ofSeconds(30);
     private static final long YEAR_SECONDS = Duration.ofDays(365).toSeconds();
     /** Long enough for a node to start, and for a wrong election and some writes after it. */
@@ -45,6 +47,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             }
             case PAUSE -> pause(victim);
             case PARTITION -> partition(victim, bed.others(victim), true, true);
+            case PARTITION_READS -> partitionReads(victim);
             case ONE_WAY -> {
                 boolean mute = random.nextBoolean();
                 yield (mute ? "mute, " : "deaf, ") + partition(victim, bed.others(victim), mute, !mute);
@@ -239,6 +242,16 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         boolean loseBytes = random.nextBoolean();
         bed.heal(loseBytes);
         return "from " + others + (loseBytes ? ", bytes lost" : ", bytes late");
+    }
+
+    private String partitionReads(int node) throws InterruptedException {
+        keepWritesFrom.accept(bed.nodes());
+        Thread.sleep(500); // Its shards must have no entry in flight at the cut.
+        block(node, bed.others(node), true, true);
+        keepWritesFrom.accept(List.of(node));
+        String detail = partition(node, bed.others(node), true, true);
+        keepWritesFrom.accept(List.of());
+        return detail;
     }
 
     private void block(int node, List<Integer> others, boolean mute, boolean deaf) {

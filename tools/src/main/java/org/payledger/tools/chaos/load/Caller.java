@@ -47,6 +47,7 @@ final class Caller {
     private final Queue<IntConsumer> waiting = new ArrayDeque<>();
     private final AtomicLong unfinished = new AtomicLong();
     private @Nullable List<Runnable> afterOutage;
+    private volatile List<Integer> readsOnly = List.of();
 
     Caller(EventLoop loop, LoadSettings settings, Requests requests, Recorder recorder, RandomGenerator random) {
         client = new LoadClient(loop, settings);
@@ -80,7 +81,7 @@ final class Caller {
     void sendBatch(List<? extends Write> writes, Consumer<Reply> eachDone) {
         long due = recorder.now();
         unfinished.addAndGet(writes.size());
-        whenRoom(node -> {
+        whenRoom(true, node -> {
             long sent = recorder.now();
             transmit(node, Requests.batch(writes), response -> {
                 JsonNode results = response.status() == 200 ? JSON.readTree(response.body()).get("results") : null;
@@ -90,6 +91,11 @@ final class Caller {
                 }
             });
         });
+    }
+
+    /** Any thread may call. */
+    void keepWritesFrom(List<Integer> nodes) {
+        readsOnly = nodes;
     }
 
     void later(long millis, Runnable step) {
@@ -119,7 +125,7 @@ final class Caller {
             attemptInOutage(call, afterOutage);
             return;
         }
-        whenRoom(node -> {
+        whenRoom(mayWrite(call.operation()), node -> {
             long sent = recorder.now();
             transmit(node, requests.of(call.operation()), response -> answered(call, node, sent, reply(response)));
         });
@@ -127,7 +133,7 @@ final class Caller {
 
     private void attemptInOutage(Call call, List<Runnable> held) {
         Operation operation = call.operation();
-        Runnable deliver = () -> whenRoom(node -> transmit(node, requests.of(operation), _ -> {}));
+        Runnable deliver = () -> whenRoom(true, node -> transmit(node, requests.of(operation), _ -> {}));
         Reply fate = operation instanceof Write
                 ? List.of(NEVER_ARRIVED, REPLY_LOST, DELIVERED_LATE).get(random.nextInt(3))
                 : NEVER_ARRIVED;
@@ -164,9 +170,22 @@ final class Caller {
         });
     }
 
-    private void whenRoom(IntConsumer send) {
-        waiting.add(send);
+    private void whenRoom(boolean writes, IntConsumer send) {
+        waiting.add(node -> {
+            if (writes && readsOnly.contains(node)) later(10, () -> whenRoom(true, send));
+            else
+                send.accept(node);
+        });
         drain();
+    }
+
+    /** A read as of a time, as in a snapshot or a list, may first move a shard's clock. */
+    private static boolean mayWrite(Operation operation) {
+        return switch (operation) {
+            case Operation.ReadAccount read -> read.asOf() != null;
+            case Operation.ReadPayment _,Operation.ReadKey _,Operation.ReadHold _ -> false;
+            case Write _,Operation.TakeSnapshot _,Operation.ReadPage _ -> true;
+        };
     }
 
     private void drain() {

@@ -42,6 +42,7 @@ public final class Clients implements AutoCloseable {
     private final SplittableRandom seeds;
     private final EventLoopGroup loops;
     private final List<Caller> callers = new ArrayList<>();
+    private final Caller readersCaller;
     private final Readers readers;
     private final List<Future<?>> pacers = new ArrayList<>();
     private final List<CompletableFuture<?>> reading = new ArrayList<>();
@@ -59,7 +60,8 @@ public final class Clients implements AutoCloseable {
         for (int i = 0; i < count; i++)
             callers.add(new Caller(loops.next(), settings, requests, recorder, seeds.split()));
         LoadSettings patient = settings.withConnections(16, 1).withTimeout(Duration.ofSeconds(10));
-        readers = new Readers(new Caller(loops.next(), patient, requests, recorder, seeds.split()), recorder);
+        readersCaller = new Caller(loops.next(), patient, requests, recorder, seeds.split());
+        readers = new Readers(readersCaller, recorder);
     }
 
     /** Whether nothing was ever posted to the ledger. The checks account for all that it holds. */
@@ -95,6 +97,12 @@ public final class Clients implements AutoCloseable {
     /** See {@link Caller#beginOutage}. */
     public void setCutOff(boolean cutOff) {
         callers.forEach(caller -> caller.loop().execute(cutOff ? caller::beginOutage : caller::endOutage));
+    }
+
+    /** Sends these nodes only reads, until the next call. */
+    public void keepWritesFrom(List<Integer> nodes) {
+        readersCaller.keepWritesFrom(nodes);
+        callers.forEach(caller -> caller.keepWritesFrom(nodes));
     }
 
     /** Stops new traffic, and waits until every request that was ever sent has a final answer. */
