@@ -66,6 +66,31 @@ Serial took 83,000 against Parallel's 101,000, but its generator's cores were sl
 Name no collector (891c50a). The JVM then takes G1, which has no full collections, or Serial on one core, which has no CPU to
 spare for G1. **A one-core node therefore still stops for 0.15-0.5 s now and then**, and its shards may elect other leaders.
 
+## Young pauses on one core
+
+Serial's young pauses took 10-40 ms, and 90-210 ms when they touched a page for the first time. A payment passes through several
+nodes, and waits for a pause on any of them.
+
+| option | outcome |
+|---|---|
+| **Remember first answers in arrays, not in a map** (6074308) | The map's objects were most of what a young collection copied, and its linked list could only be followed by one thread |
+| **A young generation of 48 MB, and a heap that is touched at the start** (2ec60c5) | Pauses of about 5 ms, and a start that takes 3-10 s longer |
+| A lower priority for the compiler's threads | Tried and rejected. Its figures were not kept |
+
+The launcher's two options were measured apart afterwards, at c33a8e6: one node on one core with a 2 GB heap, and the mix at 3,000/s for
+45 s, on a busy machine. Cells are ranges over three alternating runs.
+
+| young generation | touched | median pause, ms | longest | all pauses | payments' p99, ms | start, s |
+|---|---|---|---|---|---|---|
+| 256 MB | no | 16-19 | 42-111 | 405-740 | 11-48 | 2.7-3.5 |
+| 256 MB | yes | 6.4-7.1 | 29-47 | 213-278 | 9-29 | 7.3-7.6 |
+| 48 MB | no | 2.9-3.8 | 47-75 | 804-1,171 | 13-515 | 2.9-3.1 |
+| **48 MB** | **yes** | 2.3-2.6 | 34-41 | 582-671 | 10-16 | 5.3-8.0 |
+
+So touching does most of the good on a single node. The small generation makes the usual pause shorter still, but more than doubles
+the time spent in pauses. Heaps over 4 GiB are not touched. The options are in the launcher, since `init` cannot know the cores of a
+node's machine, so the nodes that `up` starts do not get them.
+
 ## Compiling
 
 The optimising compiler needs about 20 core-seconds for a node, and until it is done the node runs profiling code at a
@@ -86,6 +111,6 @@ build, so it cannot be shipped, and it would be stale at an upgrade, which is wh
 ## Wrong guesses
 
 - I took the first young pauses, of 30-260 ms, for copying. Three quarters of that was the first touch of memory, which is very
-  slow in a virtual machine that returns free pages to its host. `-XX:+AlwaysPreTouch` cures it. It is not the default, since it
+  slow in a virtual machine that returns free pages to its host. `-XX:+AlwaysPreTouch` cures it. It is the default only on one core, since it
   delays each start by seconds there, and exhausts a machine that was given several nodes' default heaps.
 - I expected ZGC to win on many cores, twice.

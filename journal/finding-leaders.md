@@ -15,7 +15,7 @@ second that a client may wait. A paused leader gives no sign: its sockets stay o
 | **Ask the other replicas to answer as soon as they lead** | Chosen. The question is held for 250 ms, so it costs 4 messages a second from each node, and the answer leaves as the election ends. |
 
 Only the last was built; the others were rejected on this reasoning. The question is asked at once when a node refuses or
-its connection breaks, and after 100 ms of silence otherwise (600 ms in a [large cluster](large-clusters.md#what-failed)). A frame is sent again only to a node that has said it leads.
+its connection breaks, and after 100 ms of silence otherwise (longer in a [large cluster](large-clusters.md#what-failed)). A frame is sent again only to a node that has said it leads.
 
 TCP backs off during a partition, and could stay silent long after it heals. So a connection with four unanswered pings is
 replaced.
@@ -27,7 +27,7 @@ replaced.
   requests in the first leader kill at 25,000 payments/s. A caller that ships goods only on a first answer would not ship.
   Three fixes were weighed. Clearing the flag on any resent frame could call a true replay a first answer, which is the
   worse mistake. A nonce under each key costs disk for 65 billion keys. So frames carry an id, and each replica remembers in
-  memory which calls of the last 16,384 frames came first. A replica that restarts in between forgets, and says "replayed".
+  memory which calls of recent frames came first. A replica that restarts in between forgets, and says "replayed".
   So does the rare call that the frame's first copy could not decide and its second did. Crediting that to the node's next
   try could give two first answers, and skipping the second copy would let unreplicated memory decide what is applied. Both
   cases stay, and the promises say what the header means.

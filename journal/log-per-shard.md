@@ -70,7 +70,8 @@ under the standard mix showed neither. As shares of all their CPU, a third of wh
 A replacement would pay for the same fsyncs and packets, so it could save about a tenth. Three changes were made instead:
 
 - Followers learn of commits only by heartbeats or after 48 KiB, so their appliers are woken less.
-- The proposer's thread appends and sends. This reaches a private method of the library, in `Shortcut`.
+- The proposer's thread appends and sends. This reached a private method of the library, in `Shortcut`, and was
+  [later removed](fewer-packets.md).
 - Log files are zeroed in the background. Before, all replicas grew their files at the same entry, so no majority hid it.
   Its effect was not measured apart.
 
@@ -87,6 +88,8 @@ The ranges overlap, so the gain is about a tenth at best. The first pairs of run
 was cheaper in 11 of 14 pairs. On three one-core nodes at 2,000 payments/s, wake-ups of the appending and applying threads
 fell from 4.9 to 2.7 an entry. CPU changed by less than the noise, and p99 was 4-17 ms higher, at about 80 ms, in each of
 three pairs. Those nodes made 1,200-1,600 entries a second, so fewer entries remain the larger lever.
+
+The last two of these were [built later](fewer-packets.md).
 
 | also considered | why not |
 |---|---|
