@@ -7,6 +7,7 @@ import io.netty.util.IntSupplier;
 import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Makes a busy event loop poll its sockets at intervals, where an idle one is woken by each message. Waking a thread
@@ -20,18 +21,18 @@ public final class Gathering implements SelectStrategy {
     private static final int EVENTS_TO_GO_ON = 60;
     private static final int EVENTS_FOR_LONGEST = 320;
 
-    private final long longestNanos;
+    private final Supplier<Duration> longest;
     private long windowStartNanos = System.nanoTime();
     private long polledNanos = windowStartNanos;
     private long intervalNanos;
     private long events;
 
-    private Gathering(Duration longest) {
-        longestNanos = longest.toNanos();
+    private Gathering(Supplier<Duration> longest) {
+        this.longest = longest;
     }
 
     /** For event loops that wait at most this long between polls. */
-    public static IoHandlerFactory loops(Duration longest) {
+    public static IoHandlerFactory loops(Supplier<Duration> longest) {
         return NioIoHandler.newFactory(SelectorProvider.provider(), () -> new Gathering(longest));
     }
 
@@ -45,7 +46,7 @@ public final class Gathering implements SelectStrategy {
     public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
         long nowNanos = System.nanoTime();
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            intervalNanos = interval(longestNanos, intervalNanos,
+            intervalNanos = interval(longest.get().toNanos(), intervalNanos,
                     events * WINDOW_NANOS / (nowNanos - windowStartNanos));
             windowStartNanos = nowNanos;
             events = 0;

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.CallFailed.Reason;
 
@@ -54,11 +55,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     /** Makes a network that can call out. Peers can call in once it {@linkplain #listen listens}. */
     public NettyNetwork(int self, byte[] secret, @Nullable Tls tls, Directory directory, int threads) {
-        this(self, secret, tls, directory, threads, Duration.ZERO);
+        this(self, secret, tls, directory, threads, () -> Duration.ZERO);
     }
 
     /** Makes a network whose threads, when busy, poll at most {@code gather} apart. */
-    public NettyNetwork(int self, byte[] secret, @Nullable Tls tls, Directory directory, int threads, Duration gather) {
+    public NettyNetwork(int self, byte[] secret, @Nullable Tls tls, Directory directory, int threads,
+            Supplier<Duration> gather) {
         this.self = self;
         this.secret = secret.clone();
         this.tls = tls;

@@ -11,6 +11,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
         @Nullable Integer stopDelaySeconds, @Nullable Integer gatherMicros, @Nullable String witnessDirectory) {
     public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final int GATHER_MICROS = 3000;
 
     public Tuning {
         atLeast("store_memory_mb", storeMemoryMb, 16);
@@ -36,14 +37,13 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThre
         return requireNonNullElse(peerThreads, Math.clamp(CORES / 8, 1, 4));
     }
 
-    /** How long a busy node lets work gather into batches. A small machine gains more from it than it loses. */
-    public Duration gather() {
-        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, Math.max(2000, 3000 / CORES)));
+    /** The least time for which a busy node lets work gather into batches. A small machine gains more than it loses. */
+    public Duration shortestGather() {
+        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, Math.max(1000, GATHER_MICROS / CORES)));
     }
 
-    /** A payment crosses the network a dozen times, so each crossing gets less. */
-    public Duration peerGather() {
-        return gather().dividedBy(4);
+    public Duration longestGather() {
+        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, GATHER_MICROS));
     }
 
     /** With few cores, a packet to a follower costs a leader more than a second chance at a quick answer gains. */

@@ -28,13 +28,13 @@ public final class Hosts implements AutoCloseable {
     private final Consensus consensus;
     private final Storage storage;
     private final ShardHost.Clock clock;
-    private final Duration gather;
+    private final Supplier<Duration> gather;
     private final MeterRegistry registry;
     private final Map<Integer, ShardHost> open = new ConcurrentHashMap<>();
 
     /** Takes over the consensus and storage, and closes them in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
-            Duration gather, MeterRegistry registry) {
+            Supplier<Duration> gather, MeterRegistry registry) {
         this.gather = gather;
         this.directory = directory;
         this.consensus = consensus;

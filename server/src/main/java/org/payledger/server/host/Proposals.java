@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.payledger.server.host.Caller.Refusal;
 
 /**
@@ -47,7 +48,7 @@ final class Proposals {
     private final Log log;
     private final LongSupplier nanos;
     private final Alarm alarm;
-    private final long gatherNanos;
+    private final Supplier<Duration> gather;
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
     private int waitingBytes;
@@ -55,9 +56,9 @@ final class Proposals {
     private long restUntilNanos;
     private boolean alarmSet;
 
-    Proposals(Log log, LongSupplier nanos, Alarm alarm, Duration gather) {
+    Proposals(Log log, LongSupplier nanos, Alarm alarm, Supplier<Duration> gather) {
         this.alarm = alarm;
-        gatherNanos = gather.toNanos();
+        this.gather = gather;
         restUntilNanos = nanos.getAsLong();
         this.log = log;
         this.nanos = nanos;
@@ -129,7 +130,7 @@ final class Proposals {
         }
         if (!due.isEmpty()) inFlight++;
         if (due.size() >= BUSY_FRAMES)
-            restUntilNanos = now + (long) (gatherNanos * Math.min(2, 0.5 + size / REST_BYTES));
+            restUntilNanos = now + (long) (gather.get().toNanos() * Math.min(2, 0.5 + size / REST_BYTES));
         return due;
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -54,7 +55,7 @@ public final class ShardHost {
     private final Set<Consumer<Boolean>> awaitingLeadership = ConcurrentHashMap.newKeySet();
     private final Replica<List<Caller>> replica;
 
-    ShardHost(int number, ShardState state, Clock clock, Duration gather, DistributionSummary entryBytes,
+    ShardHost(int number, ShardState state, Clock clock, Supplier<Duration> gather, DistributionSummary entryBytes,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.state = state;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
@@ -17,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
@@ -107,17 +110,21 @@ public final class Node implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);
 
+        var gather = new GatherTime(tuning.shortestGather(), tuning.longestGather());
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        keep(new Chore("follow the CPU's load", GatherTime.PERIOD, () -> gather.follow(system.getCpuLoad())));
+
         var peers = new PeerDirectory(() -> maps.current().members(),
                 requireNonNullElse(config.peerOverrides(), Map.of()));
         var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
-                peers, tuning.peerLoops(), tuning.peerGather()));
+                peers, tuning.peerLoops(), gather::betweenPeers));
         network.listen(config.peerListen().resolve());
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
                 tuning.electionTimeout(), tuning.checkpointLogBytes(), tuning.thrifty()), network);
         hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                tuning.gather(), registry));
+                gather, registry));
         var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
         routing = new Routing(network, network.thread(), hosts::get, new MapChart(maps));
         var background = new BackgroundGateway(gatewayOn(thread), thread);
@@ -144,8 +151,8 @@ public final class Node implements AutoCloseable {
         InstantSource clusterTime = () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS);
         keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
         keep(new ExceptionCounts(hosts, background, registry));
-        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, Duration.ZERO),
-                loops("http", tuning.httpLoops(), tuning.gather()),
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, () -> Duration.ZERO),
+                loops("http", tuning.httpLoops(), gather),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         gossip.start(thread, this::fitToLead, census);
@@ -229,7 +236,7 @@ public final class Node implements AutoCloseable {
         return new Gateway(routing.portOn(thread), maps.current().rules(), () -> maps.current().slots());
     }
 
-    private EventLoopGroup loops(String name, int threads, Duration gather) {
+    private EventLoopGroup loops(String name, int threads, Supplier<Duration> gather) {
         return keepThreads(
                 new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), Gathering.loops(gather)));
     }

@@ -24,7 +24,7 @@ class ProposalsTest {
     private long nanos;
     private final Proposals proposals = new Proposals(
             (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
-            () -> nanos, (delayNanos, task) -> alarms.put(nanos + delayNanos, task), Duration.ofMillis(2));
+            () -> nanos, (delayNanos, task) -> alarms.put(nanos + delayNanos, task), () -> Duration.ofMillis(2));
 
     @Test
     void restsAfterABusyEntryUntilItsAlarmUnlessAWholeEntryWaits() {

@@ -37,7 +37,7 @@ public final class LoadClient implements AutoCloseable {
     /** Returns daemon threads on which clients can run. The caller shuts them down. */
     public static EventLoopGroup newLoops(int threads) {
         return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("load", true),
-                Gathering.loops(Duration.ofMillis(1)));
+                Gathering.loops(() -> Duration.ofMillis(1)));
     }
 
     public LoadClient(EventLoop loop, LoadSettings settings) {
