@@ -57,6 +57,7 @@ public final class ConfigFiles {
                     + (e.getLocation() == null ? "" : ", at line " + e.getLocation().getLineNr()));
         }
         int found = tree.path("format").asInt(0);
+        if (found == 0) throw new IOException(file + " is empty, or has no number in its field 'format'");
         if (found != format) {
             throw new IOException(file + " has format " + found + ", and this release knows only format " + format);
         }

@@ -37,6 +37,7 @@ class NodeConfigTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "format": 1      | "format": 2                               | has format 2
+            "format": 1      | "formt": 1                                | has no number in its field
             "node": 0        | "node": 0, "nod": 1                       | nod: no such setting
             "node": 0        | "node": 0, "node": 1                      | repeats a field, at line 1
             "node": 0        | "node": "whsec_hush"                      | node: missing, null or of the wrong type
