@@ -38,6 +38,7 @@ those windows. Up to 512 combinations are matched exactly; beyond that, the read
 | A refund without an id counts once | The feed's order says which notice, if any, came later and stands in for it. From there it is checked like any refund, and must be listed once, under the notice's id |
 | No jump of the clocks expires a key | All clocks go a year ahead and back before every key is sent again. Any `idempotency_key_expired` counts as a false refusal |
 | Holds, reversals, refunds | Each ends or happens once; no capture after expiry, no expiry early, none forgotten |
+| No jump of the clocks ages a hold | Day-long holds are open through every fault, and must not expire. A capture may be stamped after `expires` only once ledger time has outrun the clients' own, and only if the feed's steps of up to a second fit in the hold's life |
 | Snapshots | Hold all that was acknowledged and nothing sent later; equal the feed at that time when listed during and after the faults |
 | Statements, payment lists, the feed | Paged through faults and through any node, then compared with the final feed |
 | Recovery | No process exits; every node is healthy within 90 s of each fault; `verify` and the audit find nothing |
@@ -49,23 +50,31 @@ Some checks were made with throwaway scripts, and are not in the repository:
   and were new after day 32, while old payment ids and snapshots kept working.
 - A cluster of five replicas had two nodes killed, paused or emptied at a time, under `chaos --against`. A backup taken
   under that load restored to the same balances.
-- The relay grid and the sweeps start at 40 nodes and 48 shards, which no run here reaches. A copy with those thresholds
-  at 4 and 2 passed 15 faults on five nodes.
+- Two nodes of a six-node cluster were lost for good under load, and their stale third was forced, while clients retried.
+  Then every key was sent with another body and with its own, and the feed was searched for repeats.
+- The leader of a one-shard cluster was cut off, muted or paused, and read while the others took a write.
 
 ## Planted bugs
 
-Each was switched on alone in a copy of the code, for one run of ten faults at 500 payments/s. All five were caught in
-their first run. The numbers count failed checks.
+Each was switched on alone in a copy of e09a8f1 or 267194b, for a run of one to ten faults at 500 or 1,000 payments/s. The numbers
+count failed checks. The first five had also been caught in 0.1.0, each in its first run.
 
 | Bug | Caught by |
 |---|---|
-| Acknowledge before replication | Never lost (82), one result per key (73), fresh reads (82), and five more |
-| Skip the claim | One result per key (957), never twice (815), and four more |
-| Read without a quorum | Fresh reads alone (15); the first came from a leader that could send but not hear |
-| Drop a refusal's record | One result per key (272) |
-| Vote from an empty disk | Never lost (2,046), one result per key (2,379), and nine more |
+| Acknowledge before replication | Never lost (156), one result per key (265), fresh reads (281), and eight more |
+| Skip the claim | One result per key (49,779), never twice (15,883), and eleven more |
+| Read without a quorum | Fresh reads (51), and two more |
+| Drop a refusal's record | One result per key (2,963), and seven more |
+| Vote from an empty disk | One result per key (29,019), and two more, in the second run. The first passed: the bug brings a node back as a founder, and its victim had by then rejoined as a new member, so its votes did not count |
+| A wide read joins a sweep that has begun | Fresh reads alone (10) |
+| A jump of the clocks ages holds | Holds alone (11) |
+| A spare follower's part of a quorum round is answered without asking it | **Missed** by `pause`, `partition` and `one-way`. Caught by `partition-reads`, which was written for it: fresh reads (788), and one more |
 
-A sixth, no fsync of the log, tested `power-loss-all`: every replica found its log damaged, and the cluster never
+A busy leader's reads ride on its next entry. Once it is cut off, that entry never commits, so its reads wait and the
+separate quorum round is never tried. Keeping writes from that node was not enough (two runs): other nodes' frames were in
+flight at the cut. It worked only at 60 payments/s. So the fault first holds every write for half a second.
+
+In 0.1.0, no fsync of the log tested `power-loss-all`: every replica found its log damaged, and the cluster never
 recovered.
 
 ## Findings
