@@ -25,8 +25,7 @@ public final class JvmOptions {
             # Nearly everything dies young, so a small young generation has short pauses.
             -XX:NewRatio=7
             -XX:MaxTenuringThreshold=4
-            # Less inlining halves the time for which a new node is slow, and costs a tenth of its top speed.
-            -XX:MaxInlineLevel=7
+            # Inlining only small methods halves the time for which a new node is slow, and costs a little top speed.
             -XX:FreqInlineSize=120
             -XX:InlineSmallCode=1000
             """;
