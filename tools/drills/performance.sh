@@ -20,7 +20,7 @@ for row in "${rows[@]}"; do
   echo "# $row"
   case $row in
     # The first step compiles the code, and the flash sale falls in the last.
-    mix) bench --rate "${RATES:-50000,80000,90000,100000,25000}" --flash-sale 6000 --warm-up 3 --seconds 20 ;;
+    mix) bench --rate "${RATES:-50000,70000,80000,90000,100000,25000}" --flash-sale 6000 --warm-up 3 --seconds 20 ;;
     pipelined) bench --pipeline 16 --rate 100000,120000 --warm-up 2 --seconds 10 ;;
     batched) bench "${batched[@]}" --rate 150000,250000 --warm-up 2 --seconds 18 ;;
     flat) bench "${batched[@]}" --flat-out --warm-up 3 --seconds 20 ;;
