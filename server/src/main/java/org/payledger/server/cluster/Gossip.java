@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -97,6 +98,15 @@ public final class Gossip {
 
     boolean isFitToLead(int node, int shard) {
         return contact(node).answering && contact(node).fitToLead.contains(shard);
+    }
+
+    /** The last entry of a shard that a node has applied, or -1 if it does not say. Never fails. */
+    CompletableFuture<Long> askAppliedIndex(int node, int shard) {
+        return new Question.Survey(List.of(node)).ask(network, node, TIMEOUT_MILLIS, Reports.class)
+                .thenApply(answer -> answer.reports().stream().flatMap(report -> report.replicas().stream())
+                        .filter(replica -> replica.shard() == shard).map(NodeReport.Replica::appliedIndex).findAny()
+                        .orElse(-1L))
+                .exceptionally(_ -> -1L);
     }
 
     /** Whether a neighbour has just started, and would serve more slowly than this node. */

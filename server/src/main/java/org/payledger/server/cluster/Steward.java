@@ -20,8 +20,6 @@ public final class Steward {
     /** The wait doubles up to this while handovers do not last, so a sick node is not made leader again and again. */
     private static final long MAX_TENURE_NANOS = Duration.ofSeconds(64).toNanos();
 
-    /** An heir must stay caught up and warm for this long. One that has only just caught up may have seconds to apply. */
-    private static final long PROBATION_NANOS = Duration.ofMillis(1_500).toNanos();
     /** Nodes that start together change the goal several times, and a copy to the wrong one cannot be called back. */
     private static final long GOAL_AGE_NANOS = Duration.ofSeconds(2).toNanos();
     /** The same, while other nodes have been added and may be about to start. */
@@ -33,8 +31,8 @@ public final class Steward {
     private final Context node;
     private final int shard;
     private final Replica<?> replica;
+    private final Probation probation = new Probation(System::nanoTime);
     private long followedNanos = System.nanoTime();
-    private long unfitNanos = followedNanos;
     private long handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
     private long tenureNanos = TENURE_NANOS;
     private List<Integer> goal = List.of();
@@ -50,12 +48,16 @@ public final class Steward {
     public void tend() {
         if (replica.status().phase() != ReplicaStatus.Phase.LEADING) {
             followedNanos = System.nanoTime();
+            probation.restart();
             return;
         }
         reportSilentNodes();
         Optional<Step> likely = next(node.maps().current());
         if (!(likely.orElse(null) instanceof Step.HandOver(int heir)) || node.gossip().isColder(heir)) {
-            unfitNanos = System.nanoTime();
+            probation.restart();
+        } else if (node.maps().current().member(node.self()).state() == Member.State.ACTIVE) {
+            // A node that is being drained does not wait for its heir to keep pace.
+            probation.compare(node.gossip().askAppliedIndex(heir, shard).join(), replica.status().appliedIndex());
         }
         if (isGoalNew() || likely.isEmpty()) return;
         if (likely.get() instanceof Step.HandOver(int heir)) {
@@ -95,7 +97,7 @@ public final class Steward {
     private void handOver(int heir) {
         long now = System.nanoTime();
         if (now - handedNanos >= 2 * MAX_TENURE_NANOS) tenureNanos = TENURE_NANOS;
-        if (now - followedNanos < tenureNanos || now - unfitNanos < PROBATION_NANOS) return;
+        if (now - followedNanos < tenureNanos || !probation.isPassed()) return;
         followedNanos = now;
         handedNanos = now;
         tenureNanos = Math.min(2 * tenureNanos, MAX_TENURE_NANOS);
