@@ -28,6 +28,30 @@ Not built:
 A node is warm when its compilers worked for less than a quarter of the last second, or after 30 s. Only a leader that is
 itself past 30 s holds back, so a cluster that starts together spreads its leaders at once.
 
+## Returning with a backlog
+
+On 12 one-core machines at 31,000 payments/s, a zone was cut off for 20 s. Payments waited 0.7 s at the cut and 2.5 s after
+the heal, when a shard was handed back to a node that was still applying what it had missed. A follower counts as caught up
+for 2 s after it last applied all that it knew to be committed. One that hears nothing always has, so it counts for 2 s after
+any heal, and the leader waited only 1.5 s. Raft's own hand-over waits for the heir to store the log, not to apply it.
+
+The leader now asks the heir what it has applied, ten times a second while it waits (`Probation`). We paused the leader of
+three one-core nodes for 20 s, at 15,000 payments/s in batches of 50, with the builds in turn:
+
+| option | longest wait in the 20 s after it resumed | it led again after |
+|---|---|---|
+| Caught up for 1.5 s (81a6eb5) | 2,605, 2,687, 3,080 ms | 3.9, 3.2, 3.7 s |
+| **Within 0.3 s of the leader for 1.5 s** (4eb21c8) | 489, 219, 311 ms | 5.9, 9.5, 4.5 s |
+
+With both builds, payments waited for seconds earlier in each run, while the nodes were cold. At 22,000/s most runs were
+overloaded throughout, so their waits say nothing. Leadership still returned there, after 6.5-8.3 s.
+
+Not built:
+
+- A stricter meaning of caught up. Health, changes of members and a stopping leader's choice of heir all use it, and a
+  stopping leader does better with a late heir than with none.
+- A longer wait alone. It would still admit an heir that is 2 s behind.
+
 ## Stopping
 
 A node used to close its port as soon as it had handed over, unless `stop_delay_seconds` was set. That fails the requests
