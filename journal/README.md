@@ -18,14 +18,14 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Fewer packets](fewer-packets.md) | Heartbeats ride on entries, and a small leader sends at once only to a majority |
 | [Coming back](coming-back.md) | A disk that has forgotten rejoins as a new member; a new shard starts on all its nodes |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
-| [Restarting a node](restarting.md) | Clients once it has caught up, and leadership once its code is compiled |
+| [Restarting a node](restarting.md) | Clients once it has caught up, and leadership once its code is compiled and it keeps pace |
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
 | [Placement](placement.md) | Small fixed cells across zones |
 | [Storage engine](storage-engine.md) | Purpose-built, in place of RocksDB |
 | [Commands or outcomes](replicating-outcomes.md) | Commands; outcomes would save a seventh of the CPU at most |
 | [A payment's cost](payment-cost.md) | Many small cuts, and no second path for payments |
 | [The baseline](baseline.md) | The first version's figures, which later ones are measured against |
-| [Batching](batching.md) | Busy loops poll at intervals, and a busy log rests between entries |
+| [Batching](batching.md) | Busy loops poll at intervals that follow the machine's load, and a busy log rests between entries |
 | [Garbage collector and compiler](collector.md) | G1, or on one core Serial with a small young generation; less inlining, unless `up` has eight cores for each node |
 | [HTTP](http.md) | Netty and streaming JSON |
 | [Overload](overload.md) | Admit half a second of work, or 50 ms while the event loop lags |

@@ -71,11 +71,10 @@ payments/s and three 504,000-527,000, where the shards' threads are the limit an
 
 ## Choice
 
-Gather for 2 ms, and a quarter of that between peers; 3 ms on one core, where that halved the median of 6 ms. An idle node never
+Release 0.2.0 gathered for 2 ms, and a quarter of that between peers; 3 ms on one core, where that halved the median of 6 ms. An idle node never
 waits, and `gather_micros: 0` gives the first design. `up` makes three shards on 32 cores, since the mix is the main job.
 
-Not built: an interval that follows the node's spare CPU. By the table it would take 2 ms off the p99 at 25,000/s, which would
-leave that at the 10 ms goal and not safely within it.
+No fixed interval suits both ends of that table, so it now grows from 1 to 3 ms as the machine goes from 50% to 70% busy (b70ad95).
 
 ## Wrong guesses
 

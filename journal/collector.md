@@ -105,7 +105,8 @@ fraction of its speed. Three nodes and their load on nine cores, one run each:
 | No speculation on untaken branches | 23 s | Slower throughout |
 | The quick compiler alone | none | 1.7 times the user CPU, for ever |
 
-Nodes get the reduced inlining, unless `payledger up` can give each eight cores. The cache is not used: it fits one JDK and one
+Nodes get the reduced inlining, unless `payledger up` can give each eight cores. The limit on depth was later dropped (b629e6f): it saved no
+compiling time, and left calls such as `String.charAt` in the loops that check headers. The cache is not used: it fits one JDK and one
 build, so it cannot be shipped, and it would be stale at an upgrade, which is when every node restarts.
 
 ## Wrong guesses
