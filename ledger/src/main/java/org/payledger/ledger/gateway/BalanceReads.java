@@ -24,6 +24,11 @@ import org.payledger.ledger.protocol.Outline;
  */
 final class BalanceReads {
     private static final int REMEMBERED = 256;
+    /**
+     * The parts that a sweeper's reads may have between them, if each is on every shard: about half a second of work.
+     * With more it would answer each read only after its caller had given up and asked again.
+     */
+    static final int MAX_SWEPT_PARTS = 300_000;
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
     private static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
 
@@ -42,6 +47,7 @@ final class BalanceReads {
     /** The accounts of which {@link #sharedOutline} has a read under way. */
     private final Set<String> outlining = new HashSet<>();
     private final Map<String, CompletableFuture<Optional<Outline>>> nextOutlines = new HashMap<>();
+    private int serving;
 
     BalanceReads(ShardPort port, Calls calls, SpanReads spans) {
         this.port = port;
@@ -56,13 +62,18 @@ final class BalanceReads {
 
     /** Acts as the sweeper for another gateway's read. */
     CompletableFuture<byte[]> serve(byte[] bytes) {
+        if (serving >= MAX_SWEPT_PARTS / calls.shards()) {
+            return CompletableFuture.failedFuture(new Unavailable("too many reads of busy accounts are waiting", true));
+        }
         Request request = REQUESTS.decode(bytes);
+        serving++;
         String id = request.account;
         return (request.outline == null ? sharedOutline(id) : completedFuture(Optional.of(request.outline)))
                 .thenCompose(outline -> outline.isEmpty() || outline.get().active() == 0
                         ? completedFuture(outline)
                         : complete(id, outline.get(), sweeps.collect(id, outline.get())))
-                .thenApply(completed -> ANSWERS.encode(new Answer(calls.clock(), completed.orElse(null))));
+                .thenApply(completed -> ANSWERS.encode(new Answer(calls.clock(), completed.orElse(null))))
+                .whenComplete((_, _) -> serving--);
     }
 
     private CompletableFuture<Optional<AccountView>> fromHome(String id, int reads) {
