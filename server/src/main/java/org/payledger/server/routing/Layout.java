@@ -29,6 +29,7 @@ public final class Layout {
     private static final int LEADERS_FOR_SWEEPER = 32;
     private static final int MOST_SWEEPERS = 12;
     private static final int ZONES = 3;
+    private static final int DEPUTY_STEP = 2;
 
     private final List<Integer> spareIds;
     private final int sweepers;
@@ -82,13 +83,16 @@ public final class Layout {
         return slot % sweepers;
     }
 
-    /** The node that sweeps for a slot, and then its deputies, which are in other zones. */
+    /**
+     * The node that sweeps for a slot, and then its deputies. They are in other zones and at other places in them, so
+     * that a flood of reads cannot swamp two replicas of one shard.
+     */
     List<Integer> sweepers(int slot) {
         int place = sweeperColumn(slot) * spareIds.size() / sweepers;
+        int zone = Math.ceilDiv(spareIds.size(), ZONES);
         return IntStream.range(0, ZONES)
-                .mapToObj(deputy -> spareIds
-                        .get((place + Math.ceilDiv(deputy * spareIds.size(), ZONES)) % spareIds.size()))
-                .distinct().toList();
+                .map(deputy -> (place / zone + deputy) % ZONES * zone + (place + DEPUTY_STEP * deputy) % zone)
+                .mapToObj(index -> spareIds.get(index % spareIds.size())).distinct().toList();
     }
 
     private int at(int row, int column) {
