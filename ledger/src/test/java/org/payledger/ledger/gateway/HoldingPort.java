@@ -9,6 +9,8 @@ import org.payledger.ledger.protocol.Frames;
 final class HoldingPort implements ShardPort {
     /** How many frames each shard has been sent. */
     final int[] frames = new int[4];
+    /** The last request for a sweeper. */
+    byte[] delegated = {};
 
     private final ShardPort port;
     private Predicate<Object> wanted = _ -> false;
@@ -55,7 +57,13 @@ final class HoldingPort implements ShardPort {
 
     @Override
     public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+        delegated = request;
         return port.delegate(slot, request);
+    }
+
+    @Override
+    public int wideParts(int shards) {
+        return port.wideParts(shards);
     }
 
     @Override

@@ -71,6 +71,20 @@ final class SweepsTest extends LedgerScript {
     }
 
     @Test
+    void aFullSweeperRefusesReadsAtOnceUntilItHasAnsweredSome() {
+        applied(payment(three, shop, 100, 0));
+        var gateway = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
+        world.await(gateway.account(shop));
+        List<CompletableFuture<byte[]>> reads = Stream.generate(() -> gateway.sweep(port.delegated))
+                .limit(BalanceReads.MAX_SWEPT_PARTS / 4).toList();
+        assertThat(reads).noneMatch(CompletableFuture::isDone);
+        assertThatThrownBy(() -> gateway.sweep(port.delegated).getNow(port.delegated))
+                .isInstanceOfSatisfying(Unavailable.class, refusal -> assertThat(refusal.overloaded()).isTrue());
+        world.await(reads.getFirst());
+        assertThat(world.await(gateway.sweep(port.delegated))).isNotEmpty();
+    }
+
+    @Test
     void aDownShardGetsFewFramesAndDelaysOnlyItsOwnAccounts() {
         String cafe = merchant(1);
         applied(payment(three, shop, 100, 0));

@@ -57,6 +57,7 @@ final class LayoutTest {
                 assertThat(layout.relays(sender, sender).stream().map(relay -> relay % 3)).hasSize(4)
                         .startsWith(sender % 3, sender % 3).contains(0, 1, 2);
                 assertThat(layout.sweepers(sender).stream().map(node -> node % 3)).containsExactlyInAnyOrder(0, 1, 2);
+                assertThat(layout.sweepers(sender).stream().map(node -> node / 3)).as("cells").doesNotHaveDuplicates();
             }
         }
     }
