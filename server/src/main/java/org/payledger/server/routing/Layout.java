@@ -26,8 +26,8 @@ public final class Layout {
     private static final int LEAST_NODES = 40;
     private static final int LEAST_COLUMNS = 3;
     /** Each sweeper costs every leader a frame a sweep, so there are only as many as the work needs. */
-    private static final int LEADERS_FOR_SWEEPER = 32;
-    private static final int MOST_SWEEPERS = 12;
+    private static final int LEADERS_FOR_SWEEPER = 64;
+    private static final int MOST_SWEEPERS = 8;
     private static final int ZONES = 3;
     private static final int DEPUTY_STEP = 2;
 

@@ -45,8 +45,8 @@ final class LayoutTest {
                 .toList();
         List<Integer> relays = IntStream.range(0, 900 * 30).mapToObj(i -> layout.relays(i / 30, i % 30).getFirst())
                 .distinct().toList();
-        assertThat(sweepers).hasSize(10).noneMatch(LayoutTest::leads).doesNotContainAnyElementsOf(relays);
-        assertThat(relays).hasSize(590).noneMatch(LayoutTest::leads);
+        assertThat(sweepers).hasSize(5).noneMatch(LayoutTest::leads).doesNotContainAnyElementsOf(relays);
+        assertThat(relays).hasSize(595).noneMatch(LayoutTest::leads);
     }
 
     @Test
