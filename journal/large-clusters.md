@@ -63,7 +63,7 @@ On 96 nodes, within one running cluster:
 | | Standard mix at 2,660/s: p50, p99 ms | Batched, flat out |
 |---|---|---|
 | **Relays, in a square** | 22-24, 45-50 | 440,000-470,000 |
-| No relays | 17, 45 | 742,000 against 1,290,000, on faster machines and with doubled holds |
+| No relays | 17, 45 | 742,000 against 1,290,000, on faster machines and with longer holds |
 | Half as many columns; three times as many | no better | 435,000; 410,000 |
 
 Relays forced on 12 and 24 nodes gave between 3% less and 10% more, which is within the noise.
@@ -165,5 +165,5 @@ ended. A sweeper took every read, answered it after its caller had given up, and
 deputies did. They stood at the same place in the other two zones, so they were two replicas of one shard, which stopped.
 
 A sweeper now refuses what it could not answer in about half a second (0e04579), and its deputies are in different cells (9628ccb). The same
-load then left no node down, and the backlog of reads cleared in under 10 s. Every other queue had been bounded from the start. This one was
-missed because each asker's is, and 900 bounded askers are no bound.
+load then left no node down, and the backlog of reads cleared in under 10 s. Each asker's queue had been bounded all along, but 900
+bounded askers are no bound for the node that they ask.
