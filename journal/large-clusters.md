@@ -78,10 +78,10 @@ core, not 47%. The second run was less warm and was also retiring parts, so not 
 
 ## Why 96 nodes do not reach 70%
 
-Against 12 nodes, a leader's CPU for a payment rises from about 19 µs to 28, and the median leader is 75% busy where it was 85%, because the
-slowest of 32 holds the rest back. A set of 12 is itself at the mercy of its slowest: eight sets at the same time took 123,000 to 208,000/s.
+Against 12 nodes, a leader's CPU for a payment rises from about 18 µs to 28, which is most of the loss. Also the median leader is 75% busy where it
+was 80%, because the slowest of 32 holds the rest back. A set of 12 is itself at the mercy of its slowest: eight sets at the same time took 123,000 to 208,000/s.
 Relays, holds and [fewer packets to followers](fewer-packets.md) took the ratio from 51% to 59%, though the first figure compared
-different machines. Next we would move leadership within a cell to its fastest node, and merge frames in the relay.
+different machines. Next we would merge frames in the relay, and move leadership within a cell to its fastest node.
 
 ## Wrong guesses
 
