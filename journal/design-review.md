@@ -153,8 +153,9 @@ For 0.2.0 the two cores were left to the build alone, once each:
 So much of the earlier nine minutes was other work on those cores. A class-data archive for the compiler gained nothing (85 s
 against 83 s), and one for nodes saved about 0.3 s a start, too little for what it needs of the class path.
 
-For 0.3.0, from a clean clone on two cores with the browser tests required, once each: 5 min 32 s at 764573d, and 8 min 10 s at
-64967df while fault tests kept the other cores busy (load up to 94).
+For 0.3.0, from a clean clone on two cores with the browser tests required, once each: 5 min 32 s at 764573d. While fault tests
+kept the other cores busy (load 10 to 94), 64967df took 8 min 10 s and 8681f1a 8 min 34 s. The ledger's module took twice as long
+in both, with almost the same tests, so the difference is probably the machine's.
 
 ## Left, and why
 
