@@ -69,12 +69,52 @@ With G1 and three shards. Each cell is the p99 in ms of **one step of 9 s**, and
 Six shards against three, at 1 ms: p99 at 25,000/s was 16-27 ms against 12. Flat out, six took 609,000-645,000 batched
 payments/s and three 504,000-527,000, where the shards' threads are the limit and a third of the machine is idle.
 
+So 0.2.0 gathered for 2 ms, and 3 ms on one core, where that halved the median of 6 ms.
+
+### An interval that follows the load
+
+At e09a8f1, the mix at 100,000/s, with **one run of 20 s** for each change:
+
+| change | p50 ms | p99 ms | server CPU a payment |
+|---|---|---|---|
+| None, on a busy host | 22 | 92 | 159 µs |
+| Netty's pooled allocator | 19 | 82 | 161 µs |
+| 4 client loops a node, in place of 6 | 19 | 71 | 155 µs |
+| 9 client loops | 22 | 159 | 172 µs |
+| Gathering for 4 ms | 23 | 53 | 145 µs |
+| Files in memory, to see the disk's share | 14 | 49 | 154 µs |
+
+Runs differ by as much as most of these rows. So a trial build switched settings every 5 s under one load. Cells are the median of
+the single seconds' p99, in ms: 9 seconds each at 31,000/s and 15 at 90,000/s.
+
+| client loops | peer loops | the log's rest, from small to large entries | 31,000/s | 90,000/s |
+|---|---|---|---|---|
+| 2 ms | 0.5 ms | 1-4 ms | 13.1 | 60 |
+| 4 ms | 1 ms | 2-8 ms | 22.0 | 53 |
+| 2 ms | 0.5 ms | 0.6-8 ms | 13.1 | 81 |
+| 4 ms, rising with the square of the events | 0.5 ms | 0.6-8 ms | 12.5 | 61 |
+| The same | 0.5 ms | 1-4 ms | 12.0 | 59 |
+| 3 ms, likewise | 0.25 ms | 0.4-5 ms | 10.8 | 86 |
+
+Once in that run the cluster was 1.3-2.2 s behind for half a minute, through five of the settings. Its cores waited 261 core-seconds for
+the host during the run, but the cause was not established.
+
+No row wins at both rates, and a peer loop's own events do not show which rate it is at. The machine's CPU use does: 44% and 72%.
+b70ad95 follows that. Four runs alternated with its parent, in steps of 12 s. Cells give each run's p99 in ms.
+
+| | 25,000/s and a flash sale | 80,000/s | 90,000/s | 100,000/s | CPU at 90,000/s |
+|---|---|---|---|---|---|
+| 2 ms | 29, 12.5, 12.1, 12.8 | 200, 57, 51, 39 | 1,528, 53, 79, 57 | 1,878, 114, 79, 64 | 166-173 µs |
+| **1-3 ms** | 12.1, 11.6, 10.9, 9.9 | 53, 36, 35, 36 | 93, 60, 44, 48 | 203, 81, 74, 130 | 159-168 µs |
+
+The host took 310, 48, 33 and 2 core-seconds from the first row and 73, 15, 2 and 4 from the second, which overstates the gain.
+There is none at 100,000/s. The medians were about 1 ms lower at 25,000/s, and 1-6 ms higher from 80,000/s in the quiet runs.
+
 ## Choice
 
-Release 0.2.0 gathered for 2 ms, and a quarter of that between peers; 3 ms on one core, where that halved the median of 6 ms. An idle node never
-waits, and `gather_micros: 0` gives the first design. `up` makes three shards on 32 cores, since the mix is the main job.
-
-No fixed interval suits both ends of that table, so it now grows from 1 to 3 ms as the machine goes from 50% to 70% busy (b70ad95).
+Gather for 1 ms while the machine is at most half busy, rising to 3 ms at 70%, and a quarter of that between peers. One core always
+gathers for 3 ms. An idle node never waits, and `gather_micros: 0` gives the first design. `up` makes three shards on 32 cores, since the
+mix is the main job.
 
 ## Wrong guesses
 
@@ -82,6 +122,9 @@ No fixed interval suits both ends of that table, so it now grows from 1 to 3 ms 
   25,000/s fell by more than a few percent only once they gathered too.
 - I expected a shorter wait to shorten the tail at every rate. Near the machine's limit it lengthens it fourfold.
 - I expected one hot spot in the ledger's code. After the store, none of our methods is above 6% of CPU or allocation.
+- I blamed the collector for the tail at 100,000/s. A node paused for 5-24 ms every 2.5 s, but every second had waits of 70 ms or more.
+- The work for large clusters between ac51bdf and e09a8f1 might have helped three nodes too. In three alternating runs it did not:
+  155-160 µs against 158-162 for the mix at 100,000/s, and 31-35 against 32-33 flat out.
 
 ## Where the time is now
 

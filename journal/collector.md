@@ -105,7 +105,19 @@ fraction of its speed. Three nodes and their load on nine cores, one run each:
 | No speculation on untaken branches | 23 s | Slower throughout |
 | The quick compiler alone | none | 1.7 times the user CPU, for ever |
 
-Nodes get the reduced inlining, unless `payledger up` can give each eight cores. The limit on depth was later dropped (b629e6f): it saved no
+The limit on depth turned out to be the wrong half. It left `String.charAt` as a call in the loop that checks headers, and
+the checks of a memory segment in the one that fills filters: each was 3% of a profile. Single nodes with and without it ran side by
+side on the same cores, four times, with the pipelined mix at 10,000/s.
+
+| | optimising compiler's CPU | CPU a payment, once warm |
+|---|---|---|
+| All three limits | 7.4, 7.3, 8.5, 9.8 s | 73, 69, 79, 83 µs |
+| **The two on size** (b629e6f) | 7.4, 7.2, 8.1, 9.3 s | 65, 66, 73, 81 µs |
+| None (the first run only) | 14.4 s | 65 µs |
+
+Batched payments showed no difference.
+
+Nodes get the limits on size, unless `payledger up` can give each eight cores. The limit on depth was later dropped (b629e6f): it saved no
 compiling time, and left calls such as `String.charAt` in the loops that check headers. The cache is not used: it fits one JDK and one
 build, so it cannot be shipped, and it would be stale at an upgrade, which is when every node restarts.
 

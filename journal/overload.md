@@ -57,6 +57,12 @@ No design reliably keeps 80% of the peak. If a refusal costs a share r of a paym
 is compiled again when refusals begin: throughput is often lowest in the first eight seconds. A parser of our own for refusals was
 not tried.
 
+A later profile of the flood had headers at 11% of the nodes' CPU, a third of that in checking their values, and writes to sockets at 11%.
+Checking values for fewer characters would save about 3%, and was not worth a weaker guard against smuggled requests.
+[Deeper inlining](collector.md#compiling) aims at the same loop. In three alternating runs of the drill, 0.2.0 applied 37,000-50,000
+payments/s under the flood, which was 50-70% of its peaks, and 6faa44d 51,000-58,000. That commit has other changes too, among them
+[fewer packets](fewer-packets.md), and their shares were not measured apart.
+
 The earlier claim that throughput held came from comparing with the highest steady rate tried, which was below the peak, while the
 excess waited in the clients.
 
