@@ -9,7 +9,7 @@ leader's frames.
 
 ## First options
 
-The writes are [counted in simulation](large-clusters.md), at 31e294d.
+The writes were [counted in simulation](large-clusters.md#counts-in-simulation), at 31e294d.
 
 | option | result |
 |---|---|
@@ -60,6 +60,9 @@ clusters. With 32 shards, 5,000 payments/s and one sweeper, otherwise as above:
 | **Every 30 ms** (68e63ad) | 52 | 52, 78 |
 
 So a sweep doubles the wait of a cluster with time to spare, and there are none below 25 shards.
+
+Runs on 900 nodes settled [how many sweepers](large-clusters.md#how-many-sweepers) there are, and showed that their queues
+[needed a bound](large-clusters.md#the-sweepers-ran-out-of-memory).
 
 ## Payouts
 
