@@ -115,6 +115,64 @@ recovered.
 [Testing](../docs/testing.md#the-fault-test) lists what `chaos` does not cover. It also does not check how soon a debt is repaid, or
 the three seconds after which a request is refused.
 
+## Results for 0.3.0
+
+Every run of the unaltered ledger is listed, and none broke a promise. No fault in the ledger was found; the one finding
+was the check's own [blind spot](#planted-bugs). The last product change is in 8681f1a, and differs from 4ccfff7 only above 32 leaders.
+
+**On one machine.** Nodes and clients shared the given cores of a busy 32-core machine, and each node was told how many it
+had. With one or two, a leader has a spare follower. Runs had every default fault unless the table says otherwise: 26, and 27
+from 852c9df. *Lowered* is a copy that relays from 4 nodes and sweeps from 2 parts. Counters in three such runs, and in the first with
+26 shards, showed thousands of sweeps, invitations, merged appends and heartbeats riding on appends; the lowered ones also relayed.
+
+| Commit | Seed | Nodes, shards | Payments, races a second | Cores: in all, a node | Requests | Longest wait, s |
+|---|---|---|---|---|---|---|
+| e09a8f1 | 1664363942 | 3, 4 | 300, 100 | 3, 1 | 965,155 | 16 |
+| e09a8f1, lowered | 760854706 | 6, 4 | 150, 60 | 4, 2 | 706,262 | 42 |
+| e09a8f1 | 1288947382 | 4, 26 | 200, 80 | 4, 2 | 910,755 | 19 |
+| 764573d, lowered | 998575024, eight kinds of fault | 9, 4 | 150, 60 | 4, 1 | 347,706 | 3 |
+| 267194b | 1106326118 | 3, 4 | 2,500, 200 | 4, 2 | 4,543,341 | 72 |
+| 267194b | 192445181, six kinds, with repeated jumps of all clocks | 3, 4 | 500, 300 | 3, 2 | 931,551 | 6 |
+| 267194b | 679657500 | 3, 4 | 1,000, 150 | 3, 4 | 2,605,670 | 79 |
+| 267194b | 2071511958 | 5, 7 | 300, 100 | 4, 1 | 1,238,073 | 68 |
+| 267194b, lowered | 1819704443 | 7, 3 | 150, 60 | 4, 2 | 630,779 | 28 |
+| 267194b | 1570104675, only `partition-reads` | 3, 4 | 1,000, 150 | 7, 2 | 439,045 | 1 |
+| 852c9df | 1437622927 | 3, 4 | 500, 150 | 4, 1 | 1,243,202 | 26 |
+| 852c9df | 1839216415 | 4, 26 | 200, 80 | 4, 2 | 1,387,107 | 40 |
+| 852c9df | 950349537 | 3, 1 | 100, 200 | 3, 1 | 822,501 | 21 |
+| a6b238a | 1212238704 | 3, 4 | 400, 150 | 3, 1 | 1,550,554 | 26 |
+| a6b238a | 78344443, seven kinds, with repeated growth | 5, 5 | 1,500, 150 | 7, 3 | 3,542,609 | 16 |
+| 4eb21c8 | 782042297 | 3, 4 | 400, 150 | 3, 2 | 1,420,857 | 25 |
+| 4eb21c8, lowered | 276740635 | 9, 6 | 200, 80 | 7, 1 | 968,456 | 33 |
+| 64967df | 1452539791 | 3, 4 | 500, 150 | 3, 1 | 1,626,107 | 31 |
+| 64967df | 1523102801 | 4, 26 | 200, 80 | 5, 2 | 1,079,343 | 28 |
+| 4ccfff7 | 816109179 | 3, 4 | 500, 150 | 3, 1 | 1,623,269 | 41 |
+| 4ccfff7 | 1156435740 | 4, 26 | 200, 80 | 5, 2 | 1,078,489 | 40 |
+| 4ccfff7, lowered | 558459843 | 9, 6 | 200, 80 | 6, 1 | 995,532 | 30 |
+| 8681f1a | 1182978021, the retry storm | 3, 6 | 15,000, 150 | 14, 4 | 7,375,407 | 30 |
+
+**With throwaway scripts.**
+
+| Trial | Commits | Result |
+|---|---|---|
+| Retries across `force-quorum`, six runs: on one cell, on both in turn, and with a kill just after | e09a8f1 (three), 267194b, 64967df (two) | Of 9,700-21,700 acknowledged writes the force lost 581-2,873, as it may. After every key was sent again, each was in the feed once, no surviving answer had changed, and `verify` was clean. Under 0.2.0 the script found 499 applied twice |
+| Reads at a deposed leader, 100 and 60 times | 267194b, 64967df | None of 10,816 answers was stale. With the faked quorum round, 212 of 2,626 were |
+| Five replicas, two of them killed, paused or emptied at a time, under `chaos --against` | 852c9df, 64967df | Held, in 12 and 20 rounds |
+| All nodes of 0.2.0 killed under load and started as 0.3.0, then four more faults | 852c9df | Held |
+| A backup under load while slots moved and a node was paused | 852c9df | The restored cluster finished the move, passed `verify`, and had the same 10,675 balances |
+
+**On separate machines.** [Testing](../docs/testing.md#behaviour-under-faults) has the commands and totals. Power losses dropped
+unsynced writes.
+
+- Three one-core nodes with four shards (seed 210362039, 2,144,905 requests): a power loss on one; a full partition for 10 s; a one-way
+  partition for 8 s; a pause of 6 s; a power loss on all; a machine destroyed, and replaced 37 s later by an empty one.
+  After all lost power, the shards had leaders in about 23 s. The nodes' cores were full, so the backlog took about a minute more.
+- 48 one-core nodes without TLS (seed 1341115726, 2,510,296 requests): power losses on the sweeper and on a leader; pauses of a relay
+  and of a zone; a zone cut off for 12 s, and one way for 8 s; four spare nodes cut off from one zone; two shards added, with a power
+  loss on a zone 10 s later; a power loss on all.
+
+Not tried under faults: more than one sweeper, a sweeper that is full, and a key's expiry on real processes.
+
 ## Results for 0.2.0
 
 **On one machine.** Every run is listed, apart from two short ones that tried out the new checks. Each had all 26 default
@@ -132,7 +190,7 @@ faults that take a majority away and from slow starts on few cores, so they are 
 | 73cf75d | 1683392946 | 3, 4 | 1,000, 150 | 10 | 1,659,853 | 12 | Held |
 | 73cf75d | 1202442032 | 3, 4 | 300, 300 | 4 | 1,485,350 | 73 | Held |
 | 73cf75d | 1080553896 | 9, 9 | 150, 60 | 5 | 1,076,219 | 57 | Held |
-| 73cf75d | 2086700933, the retry storm | 3, 6 | 25,000, 150 | 21 | 10,875,662 | 30 | Held |
+| 73cf75d | 2086700933, the retry storm: 753,313 unknown payments, answered 7.0 s after the heal | 3, 6 | 25,000, 150 | 21 | 10,875,662 | 30 | Held |
 | 73cf75d | 1641151936 | 3, 4 | 4,000, 300 | 8 | 6,290,171 | 28 | Held |
 | 73cf75d | 1043486293 | 5, 7 | 500, 150 | 7 | 1,593,763 | 37 | Held |
 | afb7650 | 1055661553 | 3, 4 | 500, 150 | 7 | 1,273,427 | 14 | Held |
