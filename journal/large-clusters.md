@@ -95,7 +95,9 @@ different machines. Next we would merge frames in the relay, and move leadership
 - **Twelve small nodes missed their goal because of the server.** 0.2.0 had a p99 of 1,032 ms at 19,000/s. But the generator sent each
   read to the next node in turn, so a "batched" run was 17,500 single packets a second. With reads leaving beside their batch (44fb362), 0.2.0
   itself had 105, 48 and 40 ms in three steps at 25,000/s, with half a million customers. The gain is the client's and the machines'.
-  A linger of 5, 10 and 20 ms gave a p99 of 45, 36 and 50.
+  A linger of 5, 10 and 20 ms gave a p99 of 45, 36 and 50. The server's changes do count on slow machines. There two sets of 12 ran
+  both versions, in opposite orders, with 200,000 customers: the last step's p99 was 371 and 411 ms with 0.2.0, and 127 and 149 with 8681f1a.
+  The first of those runs lost its final check of balances.
 - **A machine keeps its speed.** 96 of them took 1,200,000 payments/s, then 830,000, and 40 minutes after the first about 500,000, while the generator's CPU for a payment rose
   from 2.4 µs to 5.5. In that last state 0.2.0 and 8bcca9f could not be told apart. Only changes within one running cluster are comparable.
 - **Falling back is safe.** Each fallback was harmless for one failed node and ruinous for a slow cluster; see below.
@@ -157,6 +159,8 @@ Two starts of the large cluster found no leader for shard 0. In the second, one 
 cluster needs every founder. In the first we had reused a configuration while its old nodes still ran, and did not look further.
 
 **Leadership returned too early.** When a cut-off zone came back, payments waited 2.5 s, longer than during the cut: see [restarting](restarting.md).
+That did not end the wait on slow machines, where sending the zone what it had missed still held payments up for 3.9 s. We have not
+tried pacing that.
 
 ### The sweepers ran out of memory
 
