@@ -20,6 +20,7 @@ import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.server.LocalNetwork;
 
 /** A large cluster in one process, with every tenth node dead. */
 @Timeout(120)
@@ -30,29 +31,18 @@ class GossipTest {
     private static final int MAP_BYTES = ClusterMap.CODEC.encode(FIRST).length;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    private final Map<Integer, Network.Handler> handlers = new ConcurrentHashMap<>();
+    private final Map<LocalNetwork.Endpoint, Network.Handler> handlers = new ConcurrentHashMap<>();
     private final AtomicInteger mapsSent = new AtomicInteger();
     private final List<Peer> peers = new ArrayList<>();
 
-    private final class Peer implements Network {
-        private final int id;
+    private final class Peer extends LocalNetwork {
         private final Maps maps = new Maps(FIRST);
         private final Set<Integer> called = ConcurrentHashMap.newKeySet();
         private final Census census;
 
         Peer(int id) {
-            this.id = id;
+            super(id, handlers);
             census = new Census(this, () -> Clusters.report(id, 0, List.of()));
-        }
-
-        @Override
-        public int self() {
-            return id;
-        }
-
-        @Override
-        public void serve(Service service, Handler handler) {
-            handlers.put(id, handler);
         }
 
         @Override
@@ -61,21 +51,13 @@ class GossipTest {
             called.add(node);
             count(request);
             var answer = new CompletableFuture<byte[]>();
-            Handler handler = handlers.get(node);
+            Handler handler = handlerOf(node, service);
             if (handler == null)
                 return CompletableFuture.failedFuture(new CallFailed(CallFailed.Reason.UNREACHABLE, "dead"));
-            thread.execute(() -> handler.handle(id, request, new Responder() {
-                @Override
-                public void reply(byte[] reply) {
-                    count(reply);
-                    answer.complete(reply);
-                }
-
-                @Override
-                public void refuse(String why) {
-                    answer.completeExceptionally(new CallFailed(CallFailed.Reason.REFUSED, why));
-                }
-            }));
+            thread.execute(() -> handler.handle(self(), request, responder(reply -> {
+                count(reply);
+                answer.complete(reply);
+            }, why -> answer.completeExceptionally(new CallFailed(CallFailed.Reason.REFUSED, why)))));
             return answer;
         }
     }

@@ -24,6 +24,7 @@ import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.server.LocalNetwork;
 import org.payledger.server.routing.BackgroundGateway;
 
 /** Node 1 leads a shard that node 0 should lead. Node 0 says that it is caught up, and has much left to apply. */
@@ -34,42 +35,22 @@ class StewardTest {
     private static final long LEADER_INDEX = 1_000;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    private final Map<Integer, Network.Handler> handlers = new ConcurrentHashMap<>();
+    private final Map<LocalNetwork.Endpoint, Network.Handler> handlers = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> handedOver = new CompletableFuture<>();
     private volatile long heirIndex = 1;
 
-    private final class Wire implements Network {
-        private final int self;
-
+    private final class Wire extends LocalNetwork {
         Wire(int self) {
-            this.self = self;
-        }
-
-        @Override
-        public int self() {
-            return self;
-        }
-
-        @Override
-        public void serve(Service service, Handler handler) {
-            handlers.put(self, handler);
+            super(self, handlers);
         }
 
         @Override
         public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request,
                 long timeoutMillis) {
             var answer = new CompletableFuture<byte[]>();
-            requireNonNull(handlers.get(node)).handle(self, request, new Responder() {
-                @Override
-                public void reply(byte[] reply) {
-                    answer.complete(reply);
-                }
-
-                @Override
-                public void refuse(String why) {
-                    throw new AssertionError(why);
-                }
-            });
+            requireNonNull(handlerOf(node, service)).handle(self(), request, responder(answer::complete, why -> {
+                throw new AssertionError(why);
+            }));
             return answer;
         }
     }

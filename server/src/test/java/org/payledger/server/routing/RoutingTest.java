@@ -24,6 +24,7 @@ import org.payledger.net.CallFailed;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.server.LocalNetwork;
 import org.payledger.server.host.Caller;
 
 /** Ninety nodes' routing, over a network that loses what it is told to. */
@@ -40,7 +41,7 @@ final class RoutingTest {
     private final Layout layout = LayoutTest.zoned(NODES);
     private final List<Integer> relays = layout.relays(SENDER, SHARD);
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    private final Map<String, Network.Handler> handlers = new ConcurrentHashMap<>();
+    private final Map<LocalNetwork.Endpoint, Network.Handler> handlers = new ConcurrentHashMap<>();
     private final List<Integer> called = new CopyOnWriteArrayList<>();
     private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Integer> probed = new LinkedBlockingQueue<>();
@@ -160,55 +161,34 @@ final class RoutingTest {
         return new Routing(node, loop, node, node);
     }
 
-    private final class Node implements Network, Courier, Routing.Chart {
-        private final int self;
-
+    private final class Node extends LocalNetwork implements Courier, Routing.Chart {
         Node(int self) {
-            this.self = self;
-        }
-
-        @Override
-        public int self() {
-            return self;
-        }
-
-        @Override
-        public void serve(Service service, Handler handler) {
-            handlers.put(self + " " + service, handler);
+            super(self, handlers);
         }
 
         @Override
         public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeout) {
-            if (self == SENDER) (request.length == 0 ? probed : called).add(node);
+            if (self() == SENDER) (request.length == 0 ? probed : called).add(node);
             var answer = new CompletableFuture<byte[]>();
             new Loop(thread).after(timeout,
                     () -> answer.completeExceptionally(new CallFailed(CallFailed.Reason.TIMED_OUT, "silent")));
-            Handler handler = handlers.get(node + " " + service);
-            var responder = new Responder() {
-                @Override
-                public void reply(byte[] reply) {
-                    answer.complete(reply);
-                }
-
-                @Override
-                public void refuse(String why) {
-                    answer.completeExceptionally(new CallFailed(CallFailed.Reason.UNREACHABLE, why));
-                }
-            };
+            Handler handler = handlerOf(node, service);
+            Responder responder = responder(answer::complete,
+                    why -> answer.completeExceptionally(new CallFailed(CallFailed.Reason.UNREACHABLE, why)));
             if (handler == null || down.contains(node)) {
                 responder.refuse("down");
             } else if (!silent.contains(node)) {
-                handler.handle(self, request, responder);
+                handler.handle(self(), request, responder);
             }
             return answer;
         }
 
         @Override
         public void deliver(int node, Shipment shipment, Caller caller) {
-            arrivals.add(new Arrival(self, node, shipment.copy()));
+            arrivals.add(new Arrival(self(), node, shipment.copy()));
             if (full.contains(node)) {
                 caller.refuse(Caller.Refusal.OVERLOADED);
-            } else if (!silent.contains(node) && !cutOffFromLeaders.contains(self)) {
+            } else if (!silent.contains(node) && !cutOffFromLeaders.contains(self())) {
                 caller.reply(shipment.frame().calls());
             }
         }
