@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>runtime</module>
     <module>ledger</module>
     <module>storage</module>
     <module>net</module>
@@ -59,6 +60,11 @@
         <version>6.1.3</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-runtime</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.payledger</groupId>

@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-runtime</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -20,6 +20,12 @@ public interface Network {
         void handle(int fromNode, byte[] request, Responder responder);
     }
 
+    /** Takes the one-way messages of one service, on any of the node's loops. */
+    @FunctionalInterface
+    interface Receiver {
+        void receive(int fromNode, byte[] message);
+    }
+
     /** Answers one request, once, from any thread. Replies leave in the order in which they are given. */
     interface Responder {
         void reply(byte[] reply);
@@ -39,4 +45,22 @@ public interface Network {
      * {@link CallFailed} at the timeout, or as soon as the connection fails. A call to {@link #self} uses no socket.
      */
     CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeoutMillis);
+
+    /** Sets the receiver of a service's one-way messages. Until then they are dropped. */
+    default void receive(Service service, Receiver receiver) {
+        serve(service, (fromNode, message, responder) -> {
+            responder.reply(new byte[0]);
+            receiver.receive(fromNode, message);
+        });
+    }
+
+    /** Sends a message that has no reply. It may be lost, repeated or overtaken. */
+    default void send(int node, Service service, byte[] message) {
+        call(node, service, Lane.DATA, message, 1_000);
+    }
+
+    /** Whether a node's connection was refused or reset and has not come back, as when its process has died. */
+    default boolean isDown(int node) {
+        return false;
+    }
 }

@@ -37,6 +37,7 @@ import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.net.Gathering;
+import org.payledger.net.NettyLoops;
 import org.payledger.net.NettyNetwork;
 import org.payledger.server.api.ApiServer;
 import org.payledger.server.api.Traffic;
@@ -114,6 +115,7 @@ public final class Node implements AutoCloseable {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         keep(new Chore("follow the CPU's load", GatherTime.PERIOD, () -> gather.follow(system.getCpuLoad())));
 
+        var loops = keep(new NettyLoops(tuning.httpLoops(), Duration.ofNanos(400_000)));
         var peers = new PeerDirectory(() -> maps.current().members(),
                 requireNonNullElse(config.peerOverrides(), Map.of()));
         var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
@@ -152,7 +154,7 @@ public final class Node implements AutoCloseable {
         keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
         keep(new ExceptionCounts(hosts, background, registry));
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, () -> Duration.ZERO),
-                loops("http", tuning.httpLoops(), gather),
+                loops.group(),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         gossip.start(thread, this::fitToLead, census);

@@ -1,0 +1,154 @@
+package org.payledger.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.payledger.runtime.Loop;
+import org.payledger.runtime.Stages;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Loop} on a real thread, whose sockets Netty polls. */
+public final class NettyLoop implements Loop {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
+    /** Tasks that keep making more must not hold up the sockets and the stages. */
+    private static final long TASKS_NANOS = MILLISECONDS.toNanos(10);
+    private static final long UNTIL_WOKEN = 0;
+    private static final long NO_WAIT = -1;
+
+    private final class Events extends ManualIoEventLoop {
+        Events(IoEventLoopGroup group, IoHandlerFactory sockets) {
+            super(group, thread, sockets);
+        }
+
+        NettyLoop loop() {
+            return NettyLoop.this;
+        }
+    }
+
+    private final Thread thread;
+    private final Events events;
+    private final WorkerPools pools;
+    private final PacketBudget budget;
+    private final Stages stages = new Stages();
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+
+    NettyLoop(String name, IoEventLoopGroup group, IoHandlerFactory sockets, WorkerPools pools, PacketBudget budget) {
+        this.pools = pools;
+        this.budget = budget;
+        thread = new FastThreadLocalThread(this::run, name);
+        events = new Events(group, sockets);
+    }
+
+    /** The loop that drives one of a {@link NettyLoops}' event loops. */
+    public static NettyLoop of(EventLoop eventLoop) {
+        return ((Events) eventLoop).loop();
+    }
+
+    public ManualIoEventLoop eventLoop() {
+        return events;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            events.execute(task);
+        } catch (RejectedExecutionException _) {
+            // The loop has stopped.
+        }
+    }
+
+    @Override
+    public void defer(Stage stage, Runnable task) {
+        if (!isCurrent()) throw new IllegalStateException(Thread.currentThread() + " is not " + thread);
+        stages.add(stage, task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        try {
+            Future<?> scheduled = events.schedule(() -> runLogged(task), delayNanos, NANOSECONDS);
+            return () -> scheduled.cancel(false);
+        } catch (RejectedExecutionException _) {
+            return () -> {};
+        }
+    }
+
+    @Override
+    public <T> CompletableFuture<T> offload(Workers workers, Callable<T> work) {
+        var result = new CompletableFuture<T>();
+        if (workers == Workers.URGENT && isCurrent()) budget.spendOnDisk(nanoTime());
+        pools.execute(workers, () -> {
+            try {
+                T value = work.call();
+                execute(() -> result.complete(value));
+            } catch (Throwable failure) {
+                execute(() -> result.completeExceptionally(failure));
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return thread.equals(Thread.currentThread());
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    PacketBudget budget() {
+        return budget;
+    }
+
+    private void run() {
+        Executor runner = NettyLoop::runLogged;
+        Runnable tasks = () -> events.runNonBlockingTasks(TASKS_NANOS);
+        while (!events.isTerminated()) {
+            // No packet wakes a loop that is resting, so all that arrives meanwhile shares the next turn.
+            LockSupport.parkNanos(budget.restNanos(nanoTime()));
+            events.run(stages.isEmpty() ? UNTIL_WOKEN : NO_WAIT, TASKS_NANOS);
+            if (!events.isShuttingDown()) stages.run(runner, tasks);
+        }
+    }
+
+    private static void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            LOG.error("A task failed", e);
+        }
+    }
+}
