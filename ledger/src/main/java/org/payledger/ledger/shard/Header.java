@@ -37,8 +37,8 @@ public final class Header {
     long sealTime;
     long overduePosition;
     long parkedKeys;
-    /** Not stored. False during a log entry of release 0.1.0 or 0.2.0, which must make the rows that it first made. */
-    boolean latestRules;
+    /** Not stored: the rules of the log entry that is being applied. What a read answers must not depend on them. */
+    RuleVersion ruleVersion = RuleVersion.LATEST;
     final List<Long> openAnomalies;
     final Ageing ageing;
 
@@ -81,6 +81,11 @@ public final class Header {
         if (in.readByte() == 1) return Ageing.Stored.NONE;
         CODEC.read(in);
         return AGEING.read(in);
+    }
+
+    /** Whether the present log entry is applied by the rules of a version, or by later ones. */
+    boolean follows(RuleVersion version) {
+        return ruleVersion.atLeast(version);
     }
 
     void addToTotal(String currency, Exact change) {

@@ -122,7 +122,7 @@ final class KeyedOrders {
 
     private KeyResult posted(KeyHash key, long position) {
         boolean needsSlot = key.slot() != KeyHash.untaggedSlot(key.digest()) && !territory.owns(key.slot());
-        return needsSlot && header.latestRules
+        return needsSlot && header.follows(RuleVersion.V0_3)
                 ? new KeyResult.Tagged(position, key.slot())
                 : new KeyResult.Posted(position);
     }

@@ -47,7 +47,8 @@ final class Leaps {
     }
 
     private void note(long from, long to, long beyondMicros) {
-        if (to - from > beyondMicros && header.latestRules && header.clock > 0) rows.put(key(to), new Gap(from, to));
+        if (to - from > beyondMicros && header.follows(RuleVersion.V0_3) && header.clock > 0)
+            rows.put(key(to), new Gap(from, to));
     }
 
     private static byte[] key(long end) {

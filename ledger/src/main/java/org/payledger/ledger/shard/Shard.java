@@ -93,23 +93,25 @@ public final class Shard {
         lookahead = new Lookahead(store, header, book);
     }
 
-    /**
-     * Starts a log entry. The clock moves forward even if the leader's has gone back.
-     *
-     * @param forcedQuorums how often the quorum had been forced when the entry was proposed
-     */
-    public void begin(long leaderClockMicros, Stopwatch stopwatch, int forcedQuorums) {
-        lost.noteForcedQuorums(forcedQuorums);
-        enter(leaderClockMicros, stopwatch, true);
+    /** Starts a log entry of this release, on a shard whose quorum was never forced. */
+    public void begin(long leaderClockMicros, Stopwatch stopwatch) {
+        begin(RuleVersion.LATEST, leaderClockMicros, stopwatch, 0);
     }
 
     /**
-     * Starts a log entry of release 0.1.0 or 0.2.0, which is applied by that release's rules.
+     * Starts a log entry. The clock moves forward even if the leader's has gone back.
      *
-     * @param stopwatch null in one of 0.1.0
+     * @param stopwatch null in an entry of release 0.1.0
+     * @param forcedQuorums how often the quorum had been forced when the entry was proposed
      */
-    public void begin(long leaderClockMicros, @Nullable Stopwatch stopwatch) {
-        enter(leaderClockMicros, stopwatch, false);
+    public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
+        header.ruleVersion = version;
+        if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums);
+        long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), leaderClockMicros);
+        leaveFor(time);
+        leaps.enter(leaderClockMicros, stopwatch, time);
+        header.ageing.enter(stopwatch, header.clock, time);
+        arriveAt(time);
     }
 
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
@@ -176,15 +178,6 @@ public final class Shard {
         if (header.clock > timeMicros) return false;
         cut = new Cut(timeMicros, action);
         return true;
-    }
-
-    private void enter(long date, @Nullable Stopwatch stopwatch, boolean latestRules) {
-        header.latestRules = latestRules;
-        long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), date);
-        leaveFor(time);
-        leaps.enter(date, stopwatch, time);
-        header.ageing.enter(stopwatch, header.clock, time);
-        arriveAt(time);
     }
 
     private void leaveFor(long time) {

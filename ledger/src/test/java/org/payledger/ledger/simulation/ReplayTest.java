@@ -26,6 +26,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
@@ -57,7 +58,9 @@ final class ReplayTest {
         try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
             List<Recording> recordings = CODEC.decode(in.readAllBytes()).recordings();
             assertThat(recordings).isNotEmpty();
-            recordings.forEach(then -> replay(then, file.endsWith("0.2.0.gz")));
+            String[] release = file.getFileName().toString().split("\\.", -1);
+            RuleVersion version = RuleVersion.valueOf("V" + release[0] + "_" + release[1]);
+            recordings.forEach(then -> replay(then, version));
         }
     }
 
@@ -85,15 +88,11 @@ final class ReplayTest {
         }
     }
 
-    private static void replay(Recording then, boolean uncounted) {
+    private static void replay(Recording then, RuleVersion version) {
         MemoryStore store = new MemoryStore();
         Shard shard = new Shard(then.shard, then.rules, then.genesis, store);
         for (SimulatedShard.LogEntry entry : then.log) {
-            if (uncounted) {
-                shard.begin(entry.clock(), entry.stopwatch());
-            } else {
-                shard.begin(entry.clock(), entry.stopwatch(), 0);
-            }
+            shard.begin(version, entry.clock(), entry.stopwatch(), 0);
             entry.finishOn(shard);
         }
         assertThat(hashes(store)).as("shard %d of seed %d", then.shard, then.seed).containsAll(then.hashes);

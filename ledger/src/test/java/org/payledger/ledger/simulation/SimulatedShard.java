@@ -10,6 +10,7 @@ import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
@@ -104,7 +105,7 @@ final class SimulatedShard {
         Shard follower = open.apply(copy);
         for (int i = 0; i < log.size(); i++) {
             LogEntry entry = log.get(i);
-            follower.begin(entry.clock, entry.stopwatch, forcedAt.get(i));
+            follower.begin(RuleVersion.LATEST, entry.clock, entry.stopwatch, forcedAt.get(i));
             entry.finishOn(follower);
         }
         return copy;
@@ -118,7 +119,7 @@ final class SimulatedShard {
                 batch.stream().map(Pending::frame).toList());
         log.add(entry);
         forcedAt.add(forcedQuorums);
-        shard.begin(entry.clock, entry.stopwatch, forcedQuorums);
+        shard.begin(RuleVersion.LATEST, entry.clock, entry.stopwatch, forcedQuorums);
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
         shard.end();
         committed.run();

@@ -5,25 +5,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 
 /**
- * The frames of one log entry. The entry is a version byte, the leader's clock, from version 2 its stopwatch, in
- * version 3 its count of forced quorums, and then each frame after its id and length.
+ * The frames of one log entry. The entry is a format byte, from format 4 the version of its rules, the leader's clock,
+ * from format 2 its stopwatch, from format 3 its count of forced quorums, and then each frame after its id and length.
  */
-record Batch(long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums, List<Frame> frames) {
+record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
+        List<Frame> frames) {
     private static final byte UNTIMED = 1;
-    private static final byte VERSION = 3;
-    /** The count in an entry of an earlier release. */
-    private static final int UNCOUNTED = -1;
+    private static final byte COUNTED = 3;
+    private static final byte FORMAT = 4;
+    /** A version is written as its place in this list. */
+    private static final List<RuleVersion> VERSIONS = List.of(RuleVersion.values());
 
     byte[] encode() {
-        Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest version is written");
-        int size = 1 + 3 * Long.BYTES + Integer.BYTES;
+        Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest format is written");
+        int size = 2 + 3 * Long.BYTES + Integer.BYTES;
         for (Frame frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
-        ByteBuffer entry = ByteBuffer.allocate(size).put(VERSION).putLong(clockMicros).putLong(reading.run())
+        ByteBuffer entry = ByteBuffer.allocate(size).put(FORMAT).put((byte) VERSIONS.indexOf(rules))
+                .putLong(clockMicros).putLong(reading.run())
                 .putLong(reading.micros()).putInt(forcedQuorums);
         for (Frame frame : frames)
             entry.putLong(frame.id()).putInt(frame.size()).put(frame.calls());
@@ -32,22 +36,19 @@ record Batch(long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
 
     /** Starts the entry on a shard, by the rules of the release that wrote it. */
     void beginOn(Shard shard) {
-        if (stopwatch == null || forcedQuorums == UNCOUNTED) {
-            shard.begin(clockMicros, stopwatch);
-        } else {
-            shard.begin(clockMicros, stopwatch, forcedQuorums);
-        }
+        shard.begin(rules, clockMicros, stopwatch, forcedQuorums);
     }
 
     static Batch decode(ByteBuffer entry) {
-        byte version = entry.get();
-        if (version < UNTIMED || version > VERSION) {
+        byte format = entry.get();
+        if (format < UNTIMED || format > FORMAT) {
             throw new IllegalStateException(
-                    "a log entry has format " + version + ", and this release knows only 1 to " + VERSION);
+                    "a log entry has format " + format + ", and this release knows only 1 to " + FORMAT);
         }
+        RuleVersion rules = rules(format, entry);
         long clockMicros = entry.getLong();
-        Stopwatch stopwatch = version == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
-        int forcedQuorums = version == VERSION ? entry.getInt() : UNCOUNTED;
+        Stopwatch stopwatch = format == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
+        int forcedQuorums = format >= COUNTED ? entry.getInt() : 0;
         List<Frame> frames = new ArrayList<>();
         while (entry.hasRemaining()) {
             long id = entry.getLong();
@@ -58,6 +59,13 @@ record Batch(long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
             entry.get(frame);
             frames.add(new Frame(id, frame));
         }
-        return new Batch(clockMicros, stopwatch, forcedQuorums, frames);
+        return new Batch(rules, clockMicros, stopwatch, forcedQuorums, frames);
+    }
+
+    private static RuleVersion rules(byte format, ByteBuffer entry) {
+        if (format < FORMAT) return format == COUNTED ? RuleVersion.V0_3 : RuleVersion.V0_2;
+        int place = Byte.toUnsignedInt(entry.get());
+        if (place >= VERSIONS.size()) throw new IllegalStateException("a log entry has the rules of a later release");
+        return VERSIONS.get(place);
     }
 }

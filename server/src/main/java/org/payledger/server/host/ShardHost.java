@@ -24,6 +24,7 @@ import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.server.host.Caller.Refusal;
 import org.payledger.storage.DamagedStore;
@@ -161,7 +162,8 @@ public final class ShardHost {
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         if (now.isEmpty()) return false;
-        byte[] entry = new Batch(now.getAsLong(), timekeeper.read(), replica.status().forcedQuorums(), frames).encode();
+        byte[] entry = new Batch(RuleVersion.LATEST, now.getAsLong(), timekeeper.read(),
+                replica.status().forcedQuorums(), frames).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);
     }

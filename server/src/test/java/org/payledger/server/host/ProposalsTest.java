@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.server.host.Caller.Refusal;
 
@@ -104,7 +105,7 @@ class ProposalsTest {
 
     @Test
     void readsItsOwnEntriesAndRefusesAnUnknownFormat() {
-        var batch = new Batch(42, new Stopwatch(-7, 8), 3,
+        var batch = new Batch(RuleVersion.LATEST, 42, new Stopwatch(-7, 8), 3,
                 List.of(new Frame(-1, new byte[]{1, 2}), new Frame(5, new byte[0])));
         byte[] entry = batch.encode();
         assertThat(Batch.decode(ByteBuffer.wrap(entry))).usingRecursiveComparison().isEqualTo(batch);
