@@ -1,25 +1,21 @@
 package org.payledger.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.tools.backup.ReleaseArchive.LOAD_CURRENCY;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,167 +23,141 @@ import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
 import org.payledger.client.model.Balance;
-import org.payledger.client.model.NewAccount;
-import org.payledger.client.model.NewHold;
-import org.payledger.client.model.NewPayment;
-import org.payledger.client.model.NewRefund;
-import org.payledger.client.model.NewTransfer;
-import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
-import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.Disk;
+import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Each release leaves an archive of a killed node's directory, with a checkpoint and a log after it, and of a backup.
- * Every later release must open both. Never write an archive again once its release is out: a failure here means that a
- * format has changed without a migration.
+ * Opens what the last release left: a stopped cluster with its backup, a cluster that was killed under load, and a node
+ * that it took over from the first release. Never write an archive again once its release is out: a failure here means
+ * that a format has changed without a migration.
  */
-@Timeout(120)
+@Timeout(180)
 class EarlierReleasesTest {
-    private static final Path ARCHIVES = Path.of("src/test/releases");
-    private static final int CUSTOMERS = 4;
-    /** Every optional setting that names no address or path. */
-    private static final String SETTINGS = """
-            {"allow_plain_text": false, "peer_overrides": {},
-             "healing": {"quick_seconds": 10, "thorough_seconds": 300, "backfill_seconds": 86400, "readers": 8},
-             "stripe": {"webhook_secrets": ["whsec_0123456789abcdef"], "test_mode": true},
-             "tuning": {"store_memory_mb": 64, "http_threads": 1, "peer_threads": 1, "election_timeout_ms": 200,
-               "checkpoint_log_mb": 128, "rebuild_after_seconds": 600, "stop_delay_seconds": 0, "gather_micros": 3000}}
-            """;
-
-    /** The first archive has only balances and payments. */
-    private record Expected(List<Balance> balances, List<Payment> payments, @Nullable Recital recital,
-            @Nullable String apiKey) {}
-
     @TempDir
     Path root;
 
     static List<Path> archives() throws IOException {
-        return Disk.list(ARCHIVES);
+        return Disk.list(ReleaseArchive.DIRECTORY);
     }
 
-    private static NewPayment payment(int number) {
-        return new NewPayment("customer-" + number % CUSTOMERS, "shop", 1_000L + number, 30, "USD",
-                Map.of("order", "n° " + number));
+    static List<Path> archivesWithBackups() throws IOException {
+        return archives().stream().filter(archive -> archive.toString().endsWith("-stopped.zip")).toList();
     }
 
     @ParameterizedTest
     @MethodSource("archives")
-    void aNodeOpensItsDirectory(Path archive) throws Exception {
-        Expected expected = unpack(archive);
+    void aClusterOpensItsDirectories(Path file) throws Exception {
+        ReleaseArchive archive = ReleaseArchive.unpack(file, root);
         LocalCluster cluster = new LocalCluster(root.resolve("cluster"));
         try {
-            int port = LocalCluster.freePorts(2);
-            cluster.directory(0).editConfig(
-                    json -> json.put("http_listen", "127.0.0.1:" + port).put("peer_listen", "127.0.0.1:" + (port + 1)));
-            cluster.start(0);
-            assertHolds(LedgerClient.builder(List.of(URI.create("http://127.0.0.1:" + port)),
-                    Objects.requireNonNullElse(expected.apiKey(), cluster.apiKey()))
-                    .timeout(Duration.ofMinutes(1)).build(), expected);
+            List<URI> urls = startOnFreePorts(cluster);
+            assertHolds(urls, archive.apiKey(), archive);
+            assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
+            LedgerClient admin = client(urls, cluster.apiKey());
+            while (!admin.get("/v1/status").path("problems").isEmpty())
+                Thread.sleep(100);
+            TestCluster.Run verified = TestCluster.command("verify", "--url", urls.getFirst().toString(), "--dir",
+                    cluster.root().toString());
+            assertThat(verified.status()).as("%s", verified).isZero();
         } finally {
             cluster.destroy();
         }
     }
 
     @ParameterizedTest
-    @MethodSource("archives")
-    void itsBackupIsRestored(Path archive) throws Exception {
-        Expected expected = unpack(archive);
+    @MethodSource("archivesWithBackups")
+    void itsBackupIsRestored(Path file) throws Exception {
+        ReleaseArchive archive = ReleaseArchive.unpack(file, root);
         assertThat(TestCluster.command("restore", "--from", root.resolve("backups").toString(), "--dir",
                 root.resolve("restored").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
         try (TestCluster cluster = TestCluster.start(root.resolve("restored"))) {
-            assertHolds(cluster.client().build(), expected);
+            assertHolds(cluster.nodes().urls(), cluster.nodes().apiKey(), archive);
+            assertThat(statusOf(cluster.nodes().urls(), archive.revokedApiKey())).isEqualTo(401);
             cluster.run("verify");
         }
     }
 
-    private static void assertHolds(LedgerClient ledger, Expected expected) {
-        assertThat(ledger.balances(ledger.snapshot().asOf())).containsExactlyInAnyOrderElementsOf(expected.balances());
-        for (int i = 0; i < expected.payments().size(); i++) {
-            Payment payment = expected.payments().get(i);
+    /** The recorded ports may be taken, so the nodes listen elsewhere and are told where to dial each other. */
+    private static List<URI> startOnFreePorts(LocalCluster cluster) throws IOException {
+        List<Integer> nodes = cluster.nodes();
+        int port = LocalCluster.freePorts(2 * nodes.size());
+        for (int node : nodes) {
+            cluster.directory(node).editConfig(json -> {
+                ObjectNode overrides = json.put("http_listen", "127.0.0.1:" + (port + 2 * node))
+                        .put("peer_listen", "127.0.0.1:" + (port + 2 * node + 1)).putObject("peer_overrides");
+                nodes.forEach(peer -> overrides.put(peer.toString(), "127.0.0.1:" + (port + 2 * peer + 1)));
+            });
+            cluster.start(node);
+        }
+        return nodes.stream().map(node -> URI.create("http://127.0.0.1:" + (port + 2 * node))).toList();
+    }
+
+    private static LedgerClient client(List<URI> urls, String apiKey) {
+        return LedgerClient.builder(urls, apiKey).timeout(Duration.ofMinutes(1)).build();
+    }
+
+    private static int statusOf(List<URI> urls, String apiKey) throws InterruptedException {
+        try (HttpClient http = HttpClients.direct(null)) {
+            return new Exchange("/v1/payments", "probe", "{}", null).settle(http, urls.getFirst(), apiKey).status();
+        }
+    }
+
+    private static void assertHolds(List<URI> urls, String apiKey, ReleaseArchive archive) throws Exception {
+        LedgerClient ledger = client(urls, apiKey);
+        assertThat(ledger.balances(ledger.snapshot().asOf())).filteredOn(row -> !row.currency().equals(LOAD_CURRENCY))
+                .containsExactlyInAnyOrderElementsOf(archive.balances());
+        for (int i = 0; i < archive.payments().size(); i++) {
+            Payment payment = archive.payments().get(i);
             assertThat(ledger.payment(payment.id())).contains(payment);
-            assertThat(ledger.pay("key-" + i, payment(i)).join()).isInstanceOfSatisfying(Outcome.Applied.class,
-                    retry -> assertThat(retry.replayed()).isTrue());
+            assertThat(ledger.pay("key-" + i, ReleaseArchive.payment(i)).join()).isInstanceOfSatisfying(
+                    Outcome.Applied.class, retry -> assertThat(retry.replayed()).isTrue());
         }
-        if (expected.recital() != null) expected.recital().assertRepeatedBy(ledger);
-        ledger.pay("new", payment(0)).join().orThrow();
+        archive.recital().assertRepeatedBy(ledger);
+        Map<String, Long> moved = resend(urls, apiKey, archive.exchanges());
+        for (Balance row : ledger.balances(ledger.snapshot().asOf())) {
+            if (!row.currency().equals(LOAD_CURRENCY) || row.id().startsWith("funding:")) continue;
+            long opening = row.id().matches("load-[0-9]+") ? ReleaseArchive.LOAD_OPENING_BALANCE : 0;
+            assertThat(row.balance()).as(row.id()).isEqualTo(opening + moved.getOrDefault(row.id(), 0L));
+        }
+        ledger.pay("new", ReleaseArchive.payment(0)).join().orThrow();
     }
 
-    /** Run it with {@code -Drelease=VERSION} when a release is made. */
-    @Test
-    @EnabledIfSystemProperty(named = "release", matches = ".+")
-    void writesThisReleasesArchive() throws Exception {
-        Path dir = root.resolve("cluster");
-        assertThat(TestCluster.command("init", "--dir", dir.toString(), "--shards", "2", "--retention", "forever",
-                "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
-        new NodeDirectory(dir.resolve("node-0"))
-                .editConfig(json -> json.setAll((ObjectNode) Json.MAPPER.readTree(SETTINGS)));
-        try (TestCluster cluster = TestCluster.start(dir)) {
-            LedgerClient ledger = cluster.client().build();
-            ledger.createAccount(NewAccount.merchant("shop", "USD")).join().orThrow();
-            for (int i = 0; i < CUSTOMERS; i++) {
-                ledger.createAccount(NewAccount.customer("customer-" + i, "USD", 1_000_000)).join().orThrow();
+    /** Each answer must be the recorded one, byte for byte. Returns what the load moves if each key applies once. */
+    private static Map<String, Long> resend(List<URI> urls, String apiKey, List<Exchange> exchanges) throws Exception {
+        Map<String, Long> moved = new HashMap<>();
+        try (HttpClient http = HttpClients.direct(null); ExecutorService callers = Executors.newFixedThreadPool(16)) {
+            List<Future<Exchange.Answer>> answers = new ArrayList<>();
+            for (Exchange exchange : exchanges) {
+                URI node = urls.get(answers.size() % urls.size());
+                answers.add(callers.submit(() -> exchange.settle(http, node, apiKey)));
             }
-            List<String> ids = new ArrayList<>(trade(ledger, 0, 100));
-            Recital recital = new Recital();
-            recital.perform(ledger, "stored-");
-            cluster.nodes().stop(0);
-            // The log then holds the commands that mend accounts.
-            assertThat(TestCluster.command("cluster", "force-quorum", "--dir", dir.resolve("node-0").toString(),
-                    "--accept-data-loss", "0", "1").status()).isZero();
-            cluster.nodes().startAll();
-            ids.addAll(trade(ledger, 100, 120));
-            recital.perform(ledger, "logged-");
-            cluster.run("cluster", "shards", "3");
-            recital.perform(ledger, "moved-");
-            String apiKey = ledger.createApiKey("shop", "read-write").secret();
-            // For the last hold to expire.
-            Thread.sleep(3_000);
-            recital.finish(ledger);
-            cluster.run("backup", "--to", root.resolve("backups").toString());
-            Json.MAPPER.writeValue(root.resolve("expected.json"),
-                    new Expected(ledger.balances(ledger.snapshot().asOf()).stream().toList(),
-                            ids.stream().map(id -> ledger.payment(id).orElseThrow()).toList(), recital, apiKey));
-            cluster.nodes().kill(0);
-            Files.delete(cluster.nodes().log(0));
-            Files.deleteIfExists(cluster.nodes().directory(0).pid());
-            Path archive = Files.createDirectories(ARCHIVES).resolve(System.getProperty("release") + ".zip");
-            assertThat(archive).doesNotExist();
-            try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
-                copyTree(root, zip.getPath("/"));
+            try {
+                for (int i = 0; i < exchanges.size(); i++)
+                    check(exchanges.get(i), answers.get(i).get(), moved);
+            } finally {
+                callers.shutdownNow();
             }
         }
+        return moved;
     }
 
-    private static List<String> trade(LedgerClient ledger, int from, int to) {
-        List<String> ids = IntStream.range(from, to).mapToObj(i -> ledger.pay("key-" + i, payment(i))).toList().stream()
-                .map(paid -> paid.join().orThrow().id()).toList();
-        List.of(ledger.report(Notification.succeeded("evt_" + from, ids.getFirst())),
-                ledger.refund("refund-" + from, new NewRefund(ids.getLast(), 500)),
-                ledger.transfer("payout-" + from, new NewTransfer("shop", "customer-0", 15_000, "USD")),
-                ledger.placeHold("hold-" + from, new NewHold("customer-1", "shop", 700, "USD")))
-                .forEach((CompletableFuture<? extends Outcome<?>> done) -> done.join().orThrow());
-        return ids;
-    }
-
-    private Expected unpack(Path archive) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-            copyTree(zip.getPath("/"), root);
-        }
-        return Json.MAPPER.readValue(root.resolve("expected.json"), Expected.class);
-    }
-
-    private static void copyTree(Path from, Path to) throws IOException {
-        try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.toList()) {
-                Path target = to.resolve(from.relativize(path).toString());
-                if (Files.isDirectory(path)) Files.createDirectories(target);
-                else
-                    Files.copy(path, target);
-            }
-        }
+    private static void check(Exchange exchange, Exchange.Answer now, Map<String, Long> moved) {
+        Exchange.Answer then = exchange.answer();
+        if (then == null) assertThat(now.status()).as(exchange.key()).isIn(201, 402);
+        else
+            assertThat(now).as(exchange.key()).isEqualTo(new Exchange.Answer(then.status(), then.body(), true));
+        JsonNode request = Json.MAPPER.readTree(exchange.body());
+        if (now.status() != 201 || !request.path("currency").asString("").equals(LOAD_CURRENCY)) return;
+        boolean payment = request.has("customer");
+        long amount = request.path("amount").asLong();
+        long fee = request.path("fee").asLong(0);
+        moved.merge(request.path(payment ? "customer" : "from").asString(), -amount, Long::sum);
+        moved.merge(request.path(payment ? "merchant" : "to").asString(), amount - fee, Long::sum);
+        moved.merge("fees:" + LOAD_CURRENCY, fee, Long::sum);
     }
 }
