@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param note null while it is open
  */
 public record Anomaly(Kind kind, String subject, String detail, long created, @Nullable String note) {
+    /** Stored by ordinal, so add new ones last. */
     public enum Kind {
-        CONTRADICTION, EXCESS, UNMATCHED, UNKNOWN_PAYMENT, PENDING_TOO_LONG
+        CONTRADICTION, EXCESS, UNMATCHED, UNKNOWN_PAYMENT, PENDING_TOO_LONG, SECOND_CHARGE, UNFOLLOWED, HEALING_GAP
     }
 
     /** Where an anomaly comes in a listing: the oldest first. */

@@ -89,7 +89,7 @@ final class Anomalies {
 
     /** The pending payments among the next records that are old enough. */
     Reply overdue() {
-        if (header.openAnomalies.get(Anomaly.Kind.PENDING_TOO_LONG.ordinal()) >= MAX_OPEN_OVERDUE) return Reply.ABSENT;
+        if (header.openAnomalies(Anomaly.Kind.PENDING_TOO_LONG) >= MAX_OPEN_OVERDUE) return Reply.ABSENT;
         List<Long> pending = new ArrayList<>();
         long upTo = header.overduePosition;
         for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
@@ -123,7 +123,7 @@ final class Anomalies {
         if (anomaly.note() == null) {
             lists.delete(RowKeys.ranked(true, new Anomaly.Rank(anomaly.created(), digest)));
             put(digest, new Anomaly(anomaly.kind(), anomaly.subject(), anomaly.detail(), anomaly.created(), note));
-            count(anomaly.kind(), -1);
+            header.countAnomaly(anomaly.kind(), -1);
         }
         return new Reply.Anomalies(List.of(listed(digest)));
     }
@@ -153,14 +153,10 @@ final class Anomalies {
         Digest digest = digest(kind, subject, detail);
         if (rows.get(RowKeys.anomaly(digest)) != null) return;
         put(digest, new Anomaly(kind, subject, detail, header.clock, null));
-        count(kind, 1);
+        header.countAnomaly(kind, 1);
     }
 
     private Digest digest(Anomaly.Kind kind, String subject, String detail) {
         return Digest.of(Hashes.sha256(), rows.codec().encode(new Anomaly(kind, subject, detail, 0, null)));
-    }
-
-    private void count(Anomaly.Kind kind, int change) {
-        header.openAnomalies.set(kind.ordinal(), header.openAnomalies.get(kind.ordinal()) + change);
     }
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -21,6 +22,8 @@ import org.payledger.ledger.store.Table;
 /** A shard's clock and running figures. */
 public final class Header {
     private static final int FORMAT = 2;
+    /** A later kind is stored only once it has been counted, so that older logs make the header that they first made. */
+    private static final int FIRST_ANOMALY_KINDS = 5;
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
     private static final Codec<Ageing.Stored> AGEING = Codec.of(Ageing.Stored.class);
 
@@ -39,9 +42,9 @@ public final class Header {
     long parkedKeys;
     /** Not stored: the rules of the log entry that is being applied. What a read answers must not depend on them. */
     RuleVersion ruleVersion = RuleVersion.LATEST;
-    final List<Long> openAnomalies;
     final Ageing ageing;
 
+    private final List<Long> openAnomalies;
     private final Map<String, Exact> totals = new TreeMap<>();
     private final Store store;
 
@@ -62,7 +65,7 @@ public final class Header {
     public static Stored read(StoreReader store) {
         byte[] bytes = store.get(Table.REGISTERS, RowKeys.HEADER);
         if (bytes == null) {
-            return new Stored(0, new byte[32], 0, 0, 0, 0, Collections.nCopies(Anomaly.Kind.values().length, 0L),
+            return new Stored(0, new byte[32], 0, 0, 0, 0, Collections.nCopies(FIRST_ANOMALY_KINDS, 0L),
                     List.of());
         }
         Decoder in = new Decoder(bytes);
@@ -86,6 +89,21 @@ public final class Header {
     /** Whether the present log entry is applied by the rules of a version, or by later ones. */
     boolean follows(RuleVersion version) {
         return ruleVersion.atLeast(version);
+    }
+
+    long openAnomalies(Anomaly.Kind kind) {
+        return kind.ordinal() < openAnomalies.size() ? openAnomalies.get(kind.ordinal()) : 0;
+    }
+
+    /** The count of each kind, in order. */
+    List<Long> openAnomalies() {
+        return Stream.of(Anomaly.Kind.values()).map(this::openAnomalies).toList();
+    }
+
+    void countAnomaly(Anomaly.Kind kind, int change) {
+        while (openAnomalies.size() <= kind.ordinal())
+            openAnomalies.add(0L);
+        openAnomalies.set(kind.ordinal(), openAnomalies(kind) + change);
     }
 
     void addToTotal(String currency, Exact change) {

@@ -164,7 +164,7 @@ public final class Shard {
     }
 
     public ShardStatus status() {
-        return new ShardStatus(header.clock, journal.lastPosition(), header.totals(), List.copyOf(header.openAnomalies),
+        return new ShardStatus(header.clock, journal.lastPosition(), header.totals(), header.openAnomalies(),
                 header.parkedKeys, territory.shardsKnown());
     }
 

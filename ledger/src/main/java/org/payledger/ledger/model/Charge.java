@@ -1,0 +1,37 @@
+package org.payledger.ledger.model;
+
+/**
+ * One attempt by a processor to collect a payment, as an event describes it. An event may leave any number out, as 0.
+ *
+ * @param account the processor's account that made it; empty for the platform's own
+ * @param id empty if the event names none, which then means whichever charge of that account collected the payment
+ * @param amount what was authorised
+ * @param captured the total that has been collected, which only grows
+ * @param created when the processor made it, in microseconds
+ * @param trusted whether the account is known to speak for this payment. Another may only have the same key by chance
+ */
+public record Charge(String account, String id, String currency, long amount, long captured, long created,
+        boolean trusted) {
+    public Charge {
+        Checks.requireAmount(amount, 0, "a charge's amount");
+        Checks.requireAmount(captured, 0, "a charge's captured amount");
+    }
+
+    public boolean isSameAs(Charge other) {
+        return account.equals(other.account) && id.equals(other.id);
+    }
+
+    /** What two descriptions of one charge say together. A later time is only that of an event about it. */
+    public Charge join(Charge other) {
+        long earliest = created == 0 || other.created == 0
+                ? Math.max(created, other.created)
+                : Math.min(created, other.created);
+        return new Charge(account, id, currency, Math.max(amount, other.amount), Math.max(captured, other.captured),
+                earliest, trusted || other.trusted);
+    }
+
+    /** Its name, for an operator. */
+    public String describe() {
+        return (id.isEmpty() ? "a charge" : "charge " + id) + (account.isEmpty() ? "" : " of account " + account);
+    }
+}

@@ -1,0 +1,83 @@
+package org.payledger.ledger.model;
+
+import org.payledger.ledger.codec.Tag;
+
+/**
+ * What one notification says about a payment. A {@code time} is the processor's, in microseconds, or 0 if it gave none.
+ * Times change no money.
+ */
+public sealed interface Notice {
+    static Notice of(Fact fact) {
+        return new Plain(fact, 0);
+    }
+
+    /** The notice in a few words, for an operator. */
+    String describe();
+
+    /** A notice in the ledger's own format. It names no charge, and speaks of the payment's whole amount. */
+    @Tag(1)
+    record Plain(Fact fact, long time) implements Notice {
+        @Override
+        public String describe() {
+            return fact.plain().describe();
+        }
+    }
+
+    /** A slow charge, such as a bank debit, is under way. */
+    @Tag(2)
+    record Processing(Charge charge) implements Notice {
+        @Override
+        public String describe() {
+            return "payment.processing in " + charge.describe();
+        }
+    }
+
+    /** The charge has collected its {@link Charge#captured} amount. */
+    @Tag(3)
+    record Captured(Charge charge) implements Notice {
+        @Override
+        public String describe() {
+            return "payment.succeeded" + (charge.captured() == 0 ? "" : " for " + charge.captured()) + " in "
+                    + charge.currency() + " by " + charge.describe();
+        }
+    }
+
+    /** The charge has ended with nothing collected, even if it was reported as captured. Another may yet succeed. */
+    @Tag(4)
+    record Failed(Charge charge) implements Notice {
+        @Override
+        public String describe() {
+            return "payment.failed in " + charge.describe();
+        }
+    }
+
+    /**
+     * @param fact bears the processor's id of the refund
+     * @param request the ledger's id of the refund that this one carries out, or empty. It may differ between notices
+     */
+    @Tag(5)
+    record Refund(Charge charge, Fact fact, String request, long time) implements Notice {
+        public Refund {
+            Checks.require(fact.type().isRefund(), "the fact must be about a refund");
+        }
+
+        @Override
+        public String describe() {
+            return fact.describe() + " " + charge.currency() + " of " + charge.describe();
+        }
+    }
+
+    /** @param reinstated how much of the disputed amount the processor has given back, which only grows */
+    @Tag(6)
+    record Dispute(Charge charge, Fact fact, long reinstated, long time) implements Notice {
+        public Dispute {
+            Checks.require(fact.type().isDispute(), "the fact must be about a dispute");
+            Checks.requireAmount(reinstated, 0, "reinstated");
+        }
+
+        @Override
+        public String describe() {
+            return fact.describe() + " " + charge.currency() + " of " + charge.describe();
+        }
+    }
+}
