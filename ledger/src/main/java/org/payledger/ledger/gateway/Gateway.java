@@ -214,13 +214,23 @@ public final class Gateway {
     }
 
     public CompletableFuture<Register> register(String name) {
-        return calls.read(REGISTERS_SHARD, new Query.GetRegister(name))
+        return register(REGISTERS_SHARD, name);
+    }
+
+    /** Each shard has registers of its own, which never move. */
+    public CompletableFuture<Register> register(int shard, String name) {
+        return calls.read(shard, new Query.GetRegister(name))
                 .thenApply(reply -> ((Reply.Value) reply).register());
     }
 
     /** Empty if the register has moved on. Since frames are resent, it may have done so from this very value. */
     public CompletableFuture<Optional<Register>> compareAndSet(String name, long expectedVersion, byte[] value) {
-        return calls.write(REGISTERS_SHARD, new Command.SetRegister(name, expectedVersion, value))
+        return compareAndSet(REGISTERS_SHARD, name, expectedVersion, value);
+    }
+
+    public CompletableFuture<Optional<Register>> compareAndSet(int shard, String name, long expectedVersion,
+            byte[] value) {
+        return calls.write(shard, new Command.SetRegister(name, expectedVersion, value))
                 .thenApply(reply -> reply instanceof Reply.Value(Register set) ? Optional.of(set) : Optional.empty());
     }
 

@@ -72,6 +72,7 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
             problems.add("Node " + member.id() + "'s clock is " + Math.abs(ahead) / 1_000_000 + " s "
                     + (ahead > 0 ? "ahead." : "behind."));
         }
+        report.problems().forEach(problem -> problems.add("Node " + member.id() + ": " + problem));
         for (NodeReport.Replica replica : report.replicas()) {
             if (replica.problem() != null)
                 problems.add("Node " + member.id() + ", shard " + replica.shard() + ": " + replica.problem());

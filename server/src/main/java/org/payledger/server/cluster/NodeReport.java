@@ -5,10 +5,14 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.server.audit.AuditStatus;
 
-/** What a node says of itself. The traffic is what it took from clients in the last few seconds. */
+/**
+ * What a node says of itself. The traffic is what it took from clients in the last few seconds.
+ *
+ * @param problems sentences for an operator, about work that is not one replica's
+ */
 public record NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond,
         long p50Micros,
-        long p99Micros, List<Replica> replicas, AuditStatus audit) {
+        long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
     /** One replica on the node. */
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem) {}
 }

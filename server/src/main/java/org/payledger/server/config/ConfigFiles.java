@@ -24,6 +24,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedParameter;
@@ -94,9 +95,11 @@ public final class ConfigFiles {
                     .collect(Collectors.joining("."));
             String problem = e instanceof UnrecognizedPropertyException
                     ? "no such setting"
-                    : e.getCause() instanceof IllegalArgumentException invalid
-                            ? invalid.getMessage()
-                            : "missing, null or of the wrong type";
+                    // Only the records' own checks are known not to quote a secret. The parser of URLs does.
+                    : e instanceof ValueInstantiationException
+                            && e.getCause() instanceof IllegalArgumentException invalid
+                                    ? invalid.getMessage()
+                                    : "missing, null or of the wrong type or form";
             throw new IOException(file + ": " + (field.isEmpty() ? "" : field + ": ") + problem);
         }
     }

@@ -34,10 +34,12 @@ public record HealingConfig(@Nullable URI url, @Nullable String apiKey, @Nullabl
             throw new IllegalArgumentException("api_key must be printable ASCII without spaces");
         }
         if (url == null) return;
-        if (url.getHost() == null || url.getRawQuery() != null || url.getRawUserInfo() != null
+        if (url.getHost() == null || url.getRawQuery() != null || url.getRawFragment() != null
+                || url.toString().contains("@")
                 || !("https".equals(url.getScheme()) || ("http".equals(url.getScheme())
                         && new Address(url.getHost().replaceAll("[\\[\\]]", ""), 1).isLoopback()))) {
-            throw new IllegalArgumentException("url must be https, or http on loopback, with no query or user");
+            throw new IllegalArgumentException(
+                    "url must be https, or http on loopback, with no user, query or fragment");
         }
     }
 

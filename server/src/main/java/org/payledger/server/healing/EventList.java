@@ -1,7 +1,9 @@
 package org.payledger.server.healing;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
@@ -9,14 +11,30 @@ import org.payledger.ledger.gateway.Gateway;
 /** A processor's list of events. Any thread may use it. */
 public interface EventList {
     /** The events created from one epoch second up to, but without, another. */
-    record Window(long from, long to, boolean undeliveredOnly) {}
+    record Window(long from, long to, boolean undeliveredOnly) {
+        /** Stands in for the name of one of its events that has no usable id. */
+        public String nameless() {
+            return "with no id, created between " + Instant.ofEpochSecond(from) + " and " + Instant.ofEpochSecond(to);
+        }
+    }
 
-    /** Some events, and the cursor of the next page if there is one. */
-    record Page(List<Listed> events, @Nullable String next) {}
+    /**
+     * Some events.
+     *
+     * @param next the cursor of the next page, if there is one
+     * @param date the processor's own time when it answered, if it says
+     */
+    record Page(List<Listed> events, @Nullable String next, @Nullable Instant date) {}
 
-    /** One event of a page. */
+    /** One event of a page. Only {@link #apply} may fail, however malformed it is. */
     interface Listed {
-        String id();
+        /** Its id in quotes, or else whatever will help an operator to find it. */
+        String name();
+
+        /** Whether it stands for one of the transactions by which the processor allots reads. */
+        default boolean earnsReads() {
+            return false;
+        }
 
         /**
          * Makes the event durable in the ledger. Called on the gateway's thread. It throws or fails with a
@@ -28,8 +46,14 @@ public interface EventList {
     /** Names the list's positions and metrics. */
     String name();
 
-    /** How long to wait before asking again, once a pass has caught up. */
+    /** The least time to wait before asking again, once a pass has caught up. */
     Duration pause();
+
+    /** Whether the processor allots reads by the account's volume, so that an idle list must be read rarely. */
+    boolean metered();
+
+    /** How far back the list reaches, if it forgets. */
+    Optional<Duration> retention();
 
     /** Reads a page of at most {@code limit} events, which is from 100 to 1,000. */
     CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit);

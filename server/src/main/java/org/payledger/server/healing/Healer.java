@@ -2,9 +2,16 @@ package org.payledger.server.healing;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -17,16 +24,50 @@ public final class Healer implements AutoCloseable {
      */
     public record Host(BackgroundGateway ledger, BooleanSupplier leads, InstantSource clock, MeterRegistry registry) {}
 
-    private final List<Thread> threads;
+    /** Payments spread over all shards, so a few of a large ledger's show whether it is idle. */
+    private static final int SHARDS_WATCHED = 64;
+
+    private final String name;
+    private final List<Pass> passes;
+    private final List<Thread> threads = new ArrayList<>();
 
     /** Starts reading. */
     public Healer(EventList list, HealingConfig config, Host host) {
+        name = list.name();
         int thorough = config.thoroughSecondsOrDefault();
         int readers = config.readersOrDefault();
-        threads = Stream.of(new Pass.Plan("quick", true, config.quickSecondsOrDefault(), thorough, readers),
-                new Pass.Plan("thorough", false, thorough, config.backfillSecondsOrDefault(), readers))
-                .map(plan -> Thread.ofVirtual().name("healing-" + plan.name()).start(new Pass(plan, list, host)))
-                .toList();
+        var allowance = new Allowance(host.clock());
+        passes = Stream
+                .of(new Pass.Plan("thorough", false, thorough, config.backfillSecondsOrDefault(), readers),
+                        new Pass.Plan("quick", true, config.quickSecondsOrDefault(), thorough, readers))
+                .map(plan -> new Pass(plan, list, host, allowance)).toList();
+        passes.forEach(pass -> threads.add(Thread.ofVirtual().name("healing").start(pass)));
+        if (list.metered()) threads.add(Thread.ofVirtual().name("healing").start(() -> watchLedger(host, allowance)));
+    }
+
+    /** A sentence for an operator, if healing is stuck or far behind. */
+    public Optional<String> problem() {
+        return passes.stream().flatMap(pass -> pass.trouble().stream()).findFirst()
+                .map(trouble -> "Healing from the list '" + name + "' " + trouble + ".");
+    }
+
+    /** A new payment is the only sign of an event whose webhook was dropped. */
+    private static void watchLedger(Host host, Allowance allowance) {
+        try {
+            for (long before = -1;; Thread.sleep(1_000)) {
+                long records = host.leads().getAsBoolean() ? host.ledger().call(Healer::records).get() : -1;
+                if (before >= 0 && records > before) allowance.noteChange();
+                before = records;
+            }
+        } catch (InterruptedException | ExecutionException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static CompletableFuture<Long> records(Gateway gateway) {
+        return IntStream.range(0, Math.min(gateway.shards(), SHARDS_WATCHED))
+                .mapToObj(shard -> gateway.status(shard).thenApply(ShardStatus::lastPosition).exceptionally(_ -> 0L))
+                .reduce(CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum));
     }
 
     /** Stops without waiting. What was in hand is read again by whoever goes on. */

@@ -94,6 +94,7 @@ public final class Node implements AutoCloseable {
     private final Gossip gossip;
     private final Caretaker caretaker;
     private final Auditor auditor;
+    private final Processors processors;
     private volatile @Nullable ApiServer api;
     private volatile boolean stopping;
 
@@ -151,7 +152,8 @@ public final class Node implements AutoCloseable {
         new CutRoutes(cuts, hosts::get).addTo(routes);
         Console.addTo(routes);
         InstantSource clusterTime = () -> Instant.EPOCH.plus(gossip.clockMicros(), ChronoUnit.MICROS);
-        keep(new Processors(config, new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
+        processors = keep(new Processors(config,
+                new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
         keep(new ExceptionCounts(hosts, background, registry));
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, () -> Duration.ZERO),
                 loops.group(),
@@ -231,7 +233,7 @@ public final class Node implements AutoCloseable {
         return new NodeReport(config.node(), VERSION, isReady(), clock.ownMicros(),
                 Math.round(traffic.paymentsPerSecond()),
                 Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas,
-                auditor.status());
+                auditor.status(), processors.problems());
     }
 
     private Gateway gatewayOn(ScheduledExecutorService thread) {

@@ -3,6 +3,7 @@ package org.payledger.server.node;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,16 @@ final class Processors implements AutoCloseable {
     Processors(NodeConfig config, Healer.Host host, Routes routes) {
         // Without its own section, the endpoint can be tried out with the cluster's secret.
         stripe = new Stripe(requireNonNullElseGet(config.stripe(),
-                () -> new StripeConfig(config.webhookSecrets(), null, null, null)), host.clock());
+                () -> new StripeConfig(config.webhookSecrets(), null, null, null, null)), host.clock());
         stripe.addTo(routes);
         HealingConfig healing = requireNonNullElse(config.healing(), HealingConfig.DEFAULT);
         stripe.eventList(host.ledger().thread()).ifPresent(list -> healers.add(new Healer(list, healing, host)));
-        remote = healing.url() == null ? null : new Remote(healing.url(), healing.apiKey());
+        remote = healing.url() == null ? null : new Remote(healing.url(), healing.apiKey(), Duration.ZERO);
         if (remote != null) healers.add(new Healer(new NativeEventList(remote), healing, host));
+    }
+
+    List<String> problems() {
+        return healers.stream().flatMap(healer -> healer.problem().stream()).toList();
     }
 
     @Override

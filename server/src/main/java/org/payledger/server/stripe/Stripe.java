@@ -1,5 +1,6 @@
 package org.payledger.server.stripe;
 
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Locale;
 import java.util.Map;
@@ -22,7 +23,7 @@ public final class Stripe implements AutoCloseable {
 
     public Stripe(StripeConfig config, InstantSource clock) {
         signature = new StripeSignature(config.webhookSecrets(), clock);
-        api = config.url() == null ? null : new Remote(config.url(), config.apiKey());
+        api = config.url() == null ? null : new Remote(config.url(), config.apiKey(), Duration.ofMillis(50));
         events = new StripeEvents(api, Boolean.TRUE.equals(config.testMode()));
     }
 

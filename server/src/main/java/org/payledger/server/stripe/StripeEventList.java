@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -33,25 +35,35 @@ record StripeEventList(Remote api, StripeEvents events, Executor thread) impleme
     }
 
     @Override
+    public boolean metered() {
+        return true;
+    }
+
+    @Override
+    public Optional<Duration> retention() {
+        return Optional.of(Duration.ofDays(30));
+    }
+
+    @Override
     public CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit) {
         return api.get("/v1/events?limit=100&created%5Bgte%5D=" + window.from() + "&created%5Blt%5D=" + window.to()
                 + TYPES + (window.undeliveredOnly() ? "&delivery_success=false" : "")
                 + (cursor == null ? "" : "&starting_after=" + URLEncoder.encode(cursor, UTF_8)))
-                .thenApply(StripeEvents::parse).thenApply(this::page);
+                .thenApply(answer -> page(StripeEvents.parse(answer.body()), answer.date()));
     }
 
-    private Page page(JsonNode json) {
+    private Page page(JsonNode json, @Nullable Instant date) {
         if (!json.path("data").isArray() || !json.path("has_more").isBoolean()) {
             throw Problem.unavailable("Stripe's answer is not a list");
         }
         List<Listed> listed = json.path("data").valueStream().map(this::listed).toList();
-        return new Page(listed, json.path("has_more").booleanValue() ? listed.getLast().id() : null);
+        return new Page(listed, json.path("has_more").booleanValue() ? listed.getLast().name() : null, date);
     }
 
     private Listed listed(JsonNode event) {
         return new Listed() {
             @Override
-            public String id() {
+            public String name() {
                 return event.path("id").stringValue("");
             }
 

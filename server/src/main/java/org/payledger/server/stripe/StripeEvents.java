@@ -88,7 +88,7 @@ final class StripeEvents {
         return api.get("/v1/charges/" + id + "?expand%5B%5D=payment_intent",
                 account.isEmpty() ? new String[0] : new String[]{"Stripe-Account", account})
                 .whenCompleteAsync((_, _) -> lookUps.release(), thread)
-                .thenCompose(body -> deliverThrough(Json.mapper().readTree(body), meaning, version, gateway));
+                .thenCompose(body -> deliverThrough(Json.mapper().readTree(body.body()), meaning, version, gateway));
     }
 
     private static CompletableFuture<Result> deliverThrough(JsonNode charge, Meaning meaning, String version,

@@ -20,7 +20,7 @@ class ClusterStatusTest {
     @Test
     void namesEachProblemAndSumsTheTraffic() {
         assertThat(STATUS.problems()).contains("Node 1's clock is 60 s ahead.", "Node 1, shard 0: its disk failed",
-                "Node 2 does not answer.",
+                "Node 1: Healing is stuck.", "Node 2 does not answer.",
                 "Shard 1 has no leader.").doesNotContain("Shard 0 has no leader.");
         assertThat(STATUS.shards().getFirst().caughtUp()).containsExactly(0);
         assertThat(STATUS.traffic()).isEqualTo(new ClusterStatus.Traffic(200, 2, 9.001));

@@ -33,7 +33,7 @@ final class Clusters {
 
     static NodeReport report(int node, long clockMicros, List<NodeReport.Replica> replicas) {
         return new NodeReport(node, "1.2.3", true, clockMicros, 100, 2_000, 9_000 + node, replicas,
-                new AuditStatus(0, List.of()));
+                new AuditStatus(0, List.of()), node == 1 ? List.of("Healing is stuck.") : List.of());
     }
 
     /** How many replicas must be copied to reach the goals. */

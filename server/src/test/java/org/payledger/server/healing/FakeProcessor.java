@@ -2,33 +2,70 @@ package org.payledger.server.healing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpServer;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
-import java.util.Objects;
+import java.time.InstantSource;
+import java.util.Date;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A processor's API on loopback. It demands {@link #API_KEY}, and answers 503 when its function returns null. */
+/**
+ * A processor's API on loopback. It demands {@link #API_KEY}. Its function returns a body, or just a status. It speaks
+ * HTTP itself, since the JDK's server always sends the real time as its {@code Date}.
+ */
 public final class FakeProcessor implements AutoCloseable {
     public static final String API_KEY = "rk_test_key";
 
-    private final HttpServer server;
+    /** How many requests have come. */
+    public final AtomicInteger requests = new AtomicInteger();
+    /** The time that its answers state, if any. */
+    public volatile @Nullable InstantSource clock;
 
-    public FakeProcessor(Function<QueryStringDecoder, @Nullable String> answers) throws IOException {
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100, "/", exchange -> {
-            boolean allowed = ("Bearer " + API_KEY).equals(exchange.getRequestHeaders().getFirst("Authorization"));
-            String answer = allowed ? answers.apply(new QueryStringDecoder(exchange.getRequestURI())) : null;
-            exchange.getResponseHeaders().set("Connection", "close");
-            exchange.sendResponseHeaders(answer == null ? 503 : 200, 0);
-            exchange.getResponseBody().write(Objects.requireNonNullElse(answer, "{}").getBytes(UTF_8));
-            exchange.close();
+    private final ServerSocket server = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+    private final Function<QueryStringDecoder, String> answers;
+
+    public FakeProcessor(Function<QueryStringDecoder, String> answers) throws IOException {
+        this.answers = answers;
+        Thread.startVirtualThread(() -> {
+            try {
+                while (true) {
+                    Socket socket = server.accept();
+                    Thread.startVirtualThread(() -> serve(socket));
+                }
+            } catch (IOException _) {
+                // It was closed.
+            }
         });
-        server.start();
+    }
+
+    private void serve(Socket socket) {
+        try (socket) {
+            List<String> head = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).lines()
+                    .takeWhile(line -> !line.isEmpty()).toList();
+            if (head.isEmpty()) return;
+            requests.incrementAndGet();
+            String answer = head.contains("Authorization: Bearer " + API_KEY)
+                    ? answers.apply(new QueryStringDecoder(head.getFirst().split(" ", -1)[1]))
+                    : "401";
+            boolean bare = answer.matches("\\d{3}");
+            InstantSource time = clock;
+            socket.getOutputStream().write(("HTTP/1.1 " + (bare ? answer : "200") + " -\r\nConnection: close\r\n"
+                    + (time == null ? "" : "Date: " + DateFormatter.format(Date.from(time.instant())) + "\r\n") + "\r\n"
+                    + (bare ? "{}" : answer)).getBytes(UTF_8));
+        } catch (IOException | UncheckedIOException _) {
+            // The caller has gone.
+        }
     }
 
     public static String parameter(QueryStringDecoder query, String name, String absent) {
@@ -44,11 +81,11 @@ public final class FakeProcessor implements AutoCloseable {
     }
 
     public URI url() {
-        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        return URI.create("http://127.0.0.1:" + server.getLocalPort());
     }
 
     @Override
-    public void close() {
-        server.stop(0);
+    public void close() throws IOException {
+        server.close();
     }
 }

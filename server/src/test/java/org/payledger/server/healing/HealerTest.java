@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,11 +21,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.HealingConfig;
@@ -35,6 +39,9 @@ import org.payledger.server.routing.BackgroundGateway;
 class HealerTest {
     private record Event(long second, boolean delivered, String json) {}
 
+    private static final long DAY = 86_400;
+    private static final long YEAR = 365 * DAY;
+
     private final MemoryLedger ledger = new MemoryLedger(2);
     private final EventLoop loop = new DefaultEventLoop();
     private final AtomicLong now = new AtomicLong(10_000);
@@ -42,7 +49,7 @@ class HealerTest {
     private final List<Long> windowStarts = new CopyOnWriteArrayList<>();
     private final AtomicInteger refusals = new AtomicInteger();
     private final FakeProcessor processor = new FakeProcessor(this::list);
-    private final Remote remote = new Remote(processor.url(), FakeProcessor.API_KEY);
+    private final Remote remote = new Remote(processor.url(), FakeProcessor.API_KEY, Duration.ZERO);
     private final TestNode node;
 
     HealerTest(@TempDir Path dir) throws IOException {
@@ -51,15 +58,15 @@ class HealerTest {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         remote.close();
         processor.close();
         node.close();
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
-    private @Nullable String list(QueryStringDecoder query) {
-        if (refusals.getAndDecrement() > 0) return null;
+    private String list(QueryStringDecoder query) {
+        if (refusals.getAndDecrement() > 0) return "503";
         long from = Long.parseLong(parameter(query, "from", ""));
         long to = Long.parseLong(parameter(query, "to", ""));
         int skip = Integer.parseInt(parameter(query, "cursor", "0"));
@@ -115,7 +122,10 @@ class HealerTest {
         refund(9_800, false, 1);
         var registry = new SimpleMeterRegistry();
         try (var _ = healer(registry, true); var _ = healer(new SimpleMeterRegistry(), false)) {
-            await(() -> refunded() == 1 && windowStarts.stream().anyMatch(start -> start > 9_850 && start < 9_900));
+            await(() -> refunded() == 1);
+            now.set(10_001);
+            await(() -> windowStarts.contains(9_990L)
+                    && windowStarts.stream().filter(start -> start == 9_900).count() > 1);
             refund(10_000, false, 2);
             refusals.set(Integer.MAX_VALUE);
             now.set(10_500);
@@ -140,6 +150,96 @@ class HealerTest {
         }
         assertThat(node.get("/v1/exceptions").json().required("data")).singleElement().asString()
                 .contains("odd", "cannot be read");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'id':7,'type':'payment.succeeded','payment_key':'k'}", "7", "null", "[]", "{}",
+            "{'id':'a','id':'b'}"})
+    void soIsOneThatHasNoUsableId(String event) throws InterruptedException {
+        events.add(new Event(9_989, false, TestNode.json(event)));
+        refund(9_989, false, 1);
+        refund(9_995, false, 2);
+        try (var healer = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> refunded() == 1);
+            now.set(10_010);
+            await(() -> refunded() == 3);
+            assertThat(healer.problem()).isEmpty();
+        }
+        assertThat(node.get("/v1/exceptions").json().required("data")).singleElement().asString()
+                .contains("cannot be read");
+    }
+
+    @Test
+    void anEventThatMustWaitHoldsUpNoOtherAndIsNotForgotten() throws InterruptedException {
+        // A key that starts with a name in braces belongs to that name's shard.
+        String other = IntStream.range(0, 99).mapToObj(i -> "b" + i).filter(id -> shardOf(id) == 1).findFirst()
+                .orElseThrow();
+        events.add(new Event(9_850, true,
+                TestNode.json("{'id':'slow','type':'payment.failed','payment_key':'{" + other + "}1'}")));
+        ledger.down().add(1);
+        String near = IntStream.range(0, 99).mapToObj(i -> "b" + i).filter(id -> shardOf(id) == 0).findFirst()
+                .orElseThrow();
+        events.add(new Event(9_950, true,
+                TestNode.json("{'id':'next','type':'payment.failed','payment_key':'{" + near + "}1'}")));
+        try (var healer = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> now.addAndGet(10) > 0 && parked(0) == 1 && healer.problem().isPresent());
+            assertThat(healer.problem().orElseThrow()).contains("stuck", "'slow'", "shard 1 is down");
+        }
+        ledger.down().clear();
+        try (var healer = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> parked(1) == 1);
+            assertThat(healer.problem()).isEmpty();
+        }
+    }
+
+    private static int shardOf(String account) {
+        return SlotMap.even(2).shardOf(SlotMap.slotOf(account));
+    }
+
+    private long parked(int shard) {
+        return new BackgroundGateway(ledger.gateway(loop), loop).call(gateway -> gateway.status(shard)).join()
+                .parkedKeys();
+    }
+
+    @Test
+    void aListThatKeepsFailingIsAProblemUntilItAnswers() throws InterruptedException {
+        refusals.set(Integer.MAX_VALUE);
+        try (var healer = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> now.incrementAndGet() > 0 && healer.problem().isPresent());
+            assertThat(healer.problem())
+                    .contains("Healing from the list 'processor' is stuck: 127.0.0.1 answered 503.");
+            refusals.set(0);
+            await(() -> now.incrementAndGet() > 0 && healer.problem().isEmpty());
+        }
+    }
+
+    @Test
+    void clocksThatAreAheadMissNothingWhileTheProcessorStatesItsTime() throws InterruptedException {
+        var truth = new AtomicLong(10_000);
+        processor.clock = () -> Instant.ofEpochSecond(truth.get());
+        refund(9_850, true, 1);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> refunded() == 1);
+            windowStarts.clear();
+            now.addAndGet(YEAR);
+            await(() -> !windowStarts.isEmpty());
+            refund(10_050, true, 2);
+            await(() -> truth.addAndGet(10) + now.addAndGet(10) > 0 && refunded() == 3);
+        }
+    }
+
+    @Test
+    void orElseNothingOnceTheyAreSetRight() throws InterruptedException {
+        now.set(10_000 + 5 * DAY);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            await(() -> !windowStarts.isEmpty());
+            now.addAndGet(20 * DAY);
+            await(() -> now.addAndGet(10) > 0
+                    && windowStarts.stream().filter(start -> start > 10_000 + 25 * DAY).count() > 6);
+            refund(10_000 + 6 * DAY, true, 1);
+            now.set(10_000 + 9 * DAY);
+            await(() -> refunded() == 1);
+        }
     }
 
     @Test

@@ -72,7 +72,7 @@ class StripeTest {
 
     StripeTest(@TempDir Path dir) throws IOException {
         this.dir = dir;
-        stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), api.url(), FakeProcessor.API_KEY, null),
+        stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), api.url(), FakeProcessor.API_KEY, null, null),
                 InstantSource.system());
         node = serve(stripe).withAccounts();
         id = node.pay("k", 500).json().required("id").asString();
@@ -85,15 +85,15 @@ class StripeTest {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
         node.close();
         stripe.close();
         api.close();
     }
 
-    private @Nullable String answer(QueryStringDecoder query) {
+    private String answer(QueryStringDecoder query) {
         Charge charge = chargeAtStripe;
-        if (query.path().equals("/v1/charges/py_1")) return charge == null ? null : charge.toJson();
+        if (query.path().equals("/v1/charges/py_1")) return charge == null ? "503" : charge.toJson();
         listings.add(query.parameters());
         String after = parameter(query, "starting_after", "");
         List<Event> older = newestFirst.stream().dropWhile(event -> !after.isEmpty() && !event.getId().equals(after))
@@ -272,7 +272,7 @@ class StripeTest {
     void whatCannotBeMatchedIsKeptOrListed() {
         node.close();
         stripe.close();
-        stripe = new Stripe(new StripeConfig(List.of(SECRET), null, null, null), InstantSource.system());
+        stripe = new Stripe(new StripeConfig(List.of(SECRET), null, null, null, null), InstantSource.system());
         node = serve(stripe);
         assertThat(send("payment_intent.succeeded", intent(500, Map.of("payledger_key", "later"))))
                 .isEqualTo("202 parked");

@@ -1,6 +1,11 @@
 package org.payledger.tools.everyday;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -22,13 +27,25 @@ final class SharedCluster implements ParameterResolver {
                 _ -> start());
     }
 
+    private static String emptyEventList() throws IOException {
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("{\"data\":[]}".getBytes(UTF_8));
+            exchange.close();
+        });
+        // Its thread inherits being a daemon, so that it does not keep the tests' JVM alive.
+        Thread.ofPlatform().daemon().start(server::start);
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
     private static TestCluster start() {
         try {
             Path dir = Files.createTempDirectory("payledger-everyday");
             try (var written = LocalCluster.create(dir, 1, 3, 0)) {
-                // Healing has metrics only when it is configured. The node itself stands in, and lists no events.
+                // Healing has metrics only when it is configured.
+                String list = emptyEventList();
                 written.directory(0).editConfig(
-                        json -> json.putObject("healing").put("url", written.urls().getFirst().toString()));
+                        json -> json.putObject("healing").put("url", list));
             }
             return TestCluster.start(dir);
         } catch (IOException | InterruptedException e) {

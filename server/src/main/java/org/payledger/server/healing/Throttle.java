@@ -1,0 +1,62 @@
+package org.payledger.server.healing;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** Spaces requests to a processor, and spaces them further while it answers 429. Any thread may use it. */
+final class Throttle {
+    /** A webhook's sender will not wait much longer, and the queue stays short. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long FIRST_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final Duration MAX_RETRY_AFTER = Duration.ofMinutes(10);
+
+    private final ReentrantLock queue = new ReentrantLock(true);
+    private final long spacingNanos;
+    private long penaltyNanos;
+    private long nextNanos = System.nanoTime();
+    private long refusedNanos = nextNanos - MAX_PENALTY_NANOS;
+
+    Throttle(Duration spacing) {
+        spacingNanos = spacing.toNanos();
+    }
+
+    /** Returns false, rather than wait for long. */
+    boolean awaitTurn() throws InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE_NANOS;
+        if (!queue.tryLock(PATIENCE_NANOS, TimeUnit.NANOSECONDS)) return false;
+        try {
+            for (long wait = takeTurn(); wait > 0; wait = takeTurn()) {
+                if (wait > deadline - System.nanoTime()) return false;
+                TimeUnit.NANOSECONDS.sleep(wait);
+            }
+            return true;
+        } finally {
+            queue.unlock();
+        }
+    }
+
+    synchronized void accepted() {
+        penaltyNanos -= Math.ceilDiv(penaltyNanos, 8);
+    }
+
+    synchronized void refused(Duration retryAfter) {
+        long now = System.nanoTime();
+        // Requests that were under way together are refused together, and count as one refusal.
+        if (now - refusedNanos >= penaltyNanos) {
+            penaltyNanos = Math.clamp(2 * penaltyNanos, FIRST_PENALTY_NANOS, MAX_PENALTY_NANOS);
+            refusedNanos = now;
+        }
+        long asked = Math.min(retryAfter.toNanos(), MAX_RETRY_AFTER.toNanos());
+        nextNanos = now + Math.max(nextNanos - now, Math.max(asked, penaltyNanos));
+    }
+
+    /** Returns how long the turn is still away, or 0 if it was taken. */
+    private synchronized long takeTurn() {
+        long now = System.nanoTime();
+        if (nextNanos - now > 0) return nextNanos - now;
+        nextNanos = now + spacingNanos + penaltyNanos;
+        return 0;
+    }
+}
