@@ -6,9 +6,11 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -16,7 +18,7 @@
 #include <time.h>
 #include <unistd.h>
 
-struct machine { int64_t clock_offset_seconds, sync_delay_millis, sync_fails, disk_full, note_writes; };
+struct machine { int64_t clock_offset_seconds, sync_delay_millis, sync_fails, disk_full, note_writes, creates_fail, reads_fail; };
 
 static const struct machine healthy;
 static const volatile struct machine *machine = &healthy;
@@ -76,7 +78,7 @@ static int before_write(int fd, int64_t offset, size_t count) {
     snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
     int reader = open(path, O_RDONLY | O_CLOEXEC);
     void *old_bytes = malloc(count);
-    ssize_t old_count = pread(reader, old_bytes, count, offset);
+    ssize_t old_count = syscall(SYS_pread64, reader, old_bytes, count, offset);
     if (old_count >= 0) note(file.st_ino, offset, file.st_size, old_bytes, old_count);
     free(old_bytes);
     close(reader);
@@ -113,4 +115,52 @@ ssize_t pwrite(int fd, const void *bytes, size_t count, off_t offset) {
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
     FIND_REAL(pwrite64);
     return before_write(fd, offset, count) ? -1 : real(fd, bytes, count, offset);
+}
+
+/* Only the node's data is hurt, so that its JVM can still load classes. */
+static int is_data(const char *path) {
+    return strstr(path, "/data/") != NULL;
+}
+
+static int create_fails(const char *path) {
+    if (!machine->creates_fail || !is_data(path) || !access(path, F_OK)) return 0;
+    errno = EACCES;
+    return 1;
+}
+
+static int read_fails(int fd) {
+    if (!machine->reads_fail) return 0;
+    char link[32], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) < 0 || !is_data(path)) return 0;
+    errno = EIO;
+    return 1;
+}
+
+#define OPEN(name) \
+    int name(const char *path, int flags, ...) { \
+        FIND_REAL(name); \
+        va_list rest; \
+        va_start(rest, flags); \
+        mode_t mode = flags & (O_CREAT | O_TMPFILE) ? va_arg(rest, mode_t) : 0; \
+        va_end(rest); \
+        return flags & O_CREAT && create_fails(path) ? -1 : real(path, flags, mode); \
+    }
+
+OPEN(open)
+OPEN(open64)
+
+int mkdir(const char *path, mode_t mode) {
+    FIND_REAL(mkdir);
+    return create_fails(path) ? -1 : real(path, mode);
+}
+
+ssize_t read(int fd, void *bytes, size_t count) {
+    FIND_REAL(read);
+    return read_fails(fd) ? -1 : real(fd, bytes, count);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t count, off64_t offset) {
+    FIND_REAL(pread64);
+    return read_fails(fd) ? -1 : real(fd, bytes, count, offset);
 }

@@ -16,6 +16,7 @@ import org.payledger.tools.chaos.fault.Fault;
 import org.payledger.tools.chaos.fault.Nemesis;
 import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.Health;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.cli.ClusterOptions;
@@ -30,9 +31,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code chaos} command. */
-@Command(name = "chaos", showDefaultValues = true, sortOptions = false, subcommands = OverloadCommand.class, description = {
-        "Check every promise under faults. Exits with 1 if one is broken.",
-        "Starts a cluster of its own and hurts it, or with --against only loads and checks one that you hurt."})
+@Command(name = "chaos", showDefaultValues = true, sortOptions = false, subcommands = {OverloadCommand.class,
+        ScenarioCommand.class}, description = {
+                "Check every promise under faults. Exits with 1 if one is broken.",
+                "Starts a cluster of its own and hurts it, or with --against only loads and checks one that you hurt."})
 public final class ChaosCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -87,7 +89,7 @@ public final class ChaosCommand implements Callable<Integer> {
             throw new CommandFailure("--nodes must be at least 3, or no fault is survivable");
         if (against != null && faults != null)
             throw new CommandFailure("with --against, the faults are yours to cause");
-        Path directory = newDirectory();
+        Path directory = newDirectory(out);
         spec.commandLine().getOut().printf("seed %d%n", seed);
         boolean passed = against == null
                 ? onOwnCluster(directory)
@@ -132,7 +134,7 @@ public final class ChaosCommand implements Callable<Integer> {
         }
     }
 
-    private Path newDirectory() throws IOException {
+    static Path newDirectory(@Nullable Path out) throws IOException {
         if (out == null) return Files.createTempDirectory("payledger-chaos");
         try (Stream<Path> contents = Files.list(Files.createDirectories(out))) {
             if (contents.findAny().isPresent()) throw new CommandFailure(out + " is not empty");

@@ -1,6 +1,5 @@
 package org.payledger.tools.chaos;
 
-import static org.payledger.tools.chaos.check.Promise.AUDIT;
 import static org.payledger.tools.chaos.check.Promise.RECOVERY;
 
 import java.io.IOException;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.payledger.tools.chaos.Timeline.Episode;
 import org.payledger.tools.chaos.check.Checker;
@@ -22,6 +20,7 @@ import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.history.Window;
 import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.Health;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.cli.CommandFailure;
 
@@ -73,10 +72,7 @@ final class Trial {
             say("replaying every key and reading everything back");
             feed = clients.readBack(PATIENCE);
             say("verifying every replica");
-            Optional<String> unverified = health.verify();
-            findings.expect(AUDIT, unverified.isEmpty(), unverified::orElseThrow);
-            List<String> audit = health.auditFindings();
-            findings.expect(AUDIT, audit.isEmpty(), audit::toString);
+            health.audit(findings);
         } catch (TimeoutException e) {
             gaveUp(e);
         }

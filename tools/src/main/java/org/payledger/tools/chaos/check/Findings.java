@@ -48,9 +48,17 @@ public final class Findings {
         var text = new StringBuilder(String.format(Locale.ROOT, "%11s %8s  promise%n", "checked", "failed"));
         for (Promise promise : Promise.values()) {
             Tally tally = tally(promise);
+            if (tally.checked == 0 && promise.needsScenario()) continue;
             text.append(String.format(Locale.ROOT, "%,11d %,8d  %s%n", tally.checked, tally.failed, promise.text()));
         }
-        tallies.forEach((promise, tally) -> tally.examples.forEach(line -> text.append(promise + ": " + line + "\n")));
+        return text + evidence(EXAMPLES_KEPT);
+    }
+
+    /** A line for each of the first failures of each promise. */
+    public synchronized String evidence(int each) {
+        var text = new StringBuilder();
+        tallies.forEach((promise, tally) -> tally.examples.stream().limit(each)
+                .forEach(line -> text.append(promise + ": " + line + "\n")));
         return text.toString();
     }
 }

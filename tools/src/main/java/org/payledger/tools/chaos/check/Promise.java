@@ -16,12 +16,18 @@ public enum Promise {
     SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
     LISTS("Statements, payment lists and the feed neither skip nor repeat"),
     AUDIT("The ledger's own audit and verify find nothing on any replica"),
+    ONE_HISTORY("No copy, old disk or operator's order lets a second history start, or costs a sound replica its data"),
     RECOVERY("No node stops without a cause, and all serve again after the faults");
 
     private final String text;
 
     Promise(String text) {
         this.text = text;
+    }
+
+    /** Whether only a scripted scenario can put it to the test. */
+    boolean needsScenario() {
+        return this == ONE_HISTORY;
     }
 
     public String text() {

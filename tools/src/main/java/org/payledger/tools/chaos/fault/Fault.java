@@ -26,6 +26,9 @@ public enum Fault {
     STUCK_DISK,
     FAILING_DISK,
     FULL_DISK,
+    /** No file or directory can be created, though open files can still be written. */
+    UNWRITABLE_DISK,
+    UNREADABLE_DISK,
     /** One node's clock is a year ahead or behind. */
     CLOCK_JUMP,
     EMPTY_DISK,
@@ -53,7 +56,8 @@ public enum Fault {
 
     boolean needsMachine() {
         return switch (this) {
-            case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, CLOCK_JUMP,
+            case POWER_LOSS, POWER_LOSS_ALL, SLOW_DISK, STUCK_DISK, FAILING_DISK, FULL_DISK, UNWRITABLE_DISK,
+                    UNREADABLE_DISK, CLOCK_JUMP,
                     ADD_SHARDS_CLOCK_AHEAD, CLOCK_JUMP_ALL ->
                 true;
             default -> false;

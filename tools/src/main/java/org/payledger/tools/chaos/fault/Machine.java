@@ -13,10 +13,10 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /** One node's wall clock and disk, bent by the library in {@code machine.c}, which reads this file as it runs. */
-record Machine(Path library, Path file) {
+public record Machine(Path library, Path file) {
     /** In the order of the library's fields. Zero is healthy. */
-    enum Setting {
-        CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, SYNC_FAILS, DISK_FULL, NOTE_WRITES
+    public enum Setting {
+        CLOCK_OFFSET_SECONDS, SYNC_DELAY_MILLIS, SYNC_FAILS, DISK_FULL, NOTE_WRITES, CREATES_FAIL, READS_FAIL
     }
 
     static Path compileLibrary(Path directory) throws IOException, InterruptedException {
@@ -50,7 +50,7 @@ record Machine(Path library, Path file) {
         return new UndoLog(Path.of(file + ".undo"));
     }
 
-    void set(Setting setting, long value) throws IOException {
+    public void set(Setting setting, long value) throws IOException {
         try (FileChannel channel = FileChannel.open(file, WRITE)) {
             channel.write(ByteBuffer.allocate(Long.BYTES).order(ByteOrder.nativeOrder()).putLong(0, value),
                     (long) setting.ordinal() * Long.BYTES);

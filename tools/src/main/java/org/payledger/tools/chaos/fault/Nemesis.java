@@ -1,8 +1,10 @@
 package org.payledger.tools.chaos.fault;
 
 import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECONDS;
+import static org.payledger.tools.chaos.fault.Machine.Setting.CREATES_FAIL;
 import static org.payledger.tools.chaos.fault.Machine.Setting.DISK_FULL;
 import static org.payledger.tools.chaos.fault.Machine.Setting.NOTE_WRITES;
+import static org.payledger.tools.chaos.fault.Machine.Setting.READS_FAIL;
 import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_DELAY_MILLIS;
 import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_FAILS;
 
@@ -58,6 +60,8 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case STUCK_DISK -> bend(victim, SYNC_DELAY_MILLIS, Long.MAX_VALUE);
             case FAILING_DISK -> bend(victim, SYNC_FAILS, 1);
             case FULL_DISK -> bend(victim, DISK_FULL, 1);
+            case UNWRITABLE_DISK -> bend(victim, CREATES_FAIL, 1);
+            case UNREADABLE_DISK -> bend(victim, READS_FAIL, 1);
             case CLOCK_JUMP -> bend(victim, CLOCK_OFFSET_SECONDS, random.nextBoolean() ? YEAR_SECONDS : -YEAR_SECONDS);
             case EMPTY_DISK -> restart(List.of(victim), emptying(victim));
             case OLD_DISK -> restart(List.of(victim), ageing(victim));
@@ -100,12 +104,12 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
     }
 
     private Tampering ageing(int node) throws IOException, InterruptedException {
-        freeze(node);
-        bed.data(node).saveCopy();
+        bed.freeze(node);
+        Directory copy = bed.data(node).copyTo(bed.spare("data"));
         bed.setPaused(node, false);
         linger();
         return () -> {
-            bed.data(node).restoreCopy();
+            bed.data(node).replaceWith(copy);
             return "";
         };
     }
@@ -151,7 +155,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
     }
 
     private String rot(int node) throws IOException, InterruptedException {
-        freeze(node);
+        bed.freeze(node);
         String detail = bed.data(node).flipBit(split());
         bed.setPaused(node, false);
         linger();
@@ -167,11 +171,6 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             restart(List.of(killed.getLast()), () -> "");
         }
         return "killed " + killed;
-    }
-
-    private void freeze(int node) throws IOException, InterruptedException {
-        bed.setPaused(node, true);
-        Thread.sleep(100); // A signal does not stop a thread that is in a system call.
     }
 
     /** For choices that depend on the files, so that they do not shift the seed's later faults. */

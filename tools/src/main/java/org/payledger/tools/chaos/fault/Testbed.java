@@ -32,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 public final class Testbed implements AutoCloseable {
     private static final int SPARE_PORTS = 40;
     private static final long CHANGE_SECONDS = 120;
+    private static final String SPARES = "copies";
 
     private record Route(int from, int to) {}
 
@@ -71,8 +72,13 @@ public final class Testbed implements AutoCloseable {
 
     /** Prepares for these faults, and starts every node. */
     public void start(Collection<Fault> faults) throws IOException, InterruptedException {
-        if (faults.stream().anyMatch(Fault::needsProxies)) interpose();
-        if (faults.stream().anyMatch(Fault::needsMachine)) {
+        start(faults.stream().anyMatch(Fault::needsProxies), faults.stream().anyMatch(Fault::needsMachine));
+    }
+
+    /** Starts every node, with proxies if links are to be cut, and with machines if clocks or disks are to be bent. */
+    public void start(boolean withProxies, boolean withMachines) throws IOException, InterruptedException {
+        if (withProxies) interpose();
+        if (withMachines) {
             Path library = Machine.compileLibrary(directory);
             for (int node : nodes())
                 machines.add(Machine.create(library, directory.resolve("machine-" + node)));
@@ -83,7 +89,6 @@ public final class Testbed implements AutoCloseable {
     }
 
     private void interpose() throws IOException {
-
         for (int from : nodes()) {
             fronts.add(new Proxy(++lastPort, cluster.urls().get(from).getPort()));
             Map<String, String> overrides = new HashMap<>();
@@ -96,7 +101,7 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
-    void stop(int node) {
+    public void stop(int node) {
         cluster.stop(node);
     }
 
@@ -107,15 +112,15 @@ public final class Testbed implements AutoCloseable {
                 : fronts.stream().map(front -> URI.create("http://127.0.0.1:" + front.port())).toList();
     }
 
-    List<Integer> nodes() {
+    public List<Integer> nodes() {
         return IntStream.range(0, cluster.urls().size()).boxed().toList();
     }
 
-    List<Integer> others(int node) {
+    public List<Integer> others(int node) {
         return nodes().stream().filter(other -> other != node).toList();
     }
 
-    void start(int node) throws IOException {
+    public void start(int node) throws IOException {
         cluster.start(node, machines.isEmpty() ? Map.of() : machines.get(node).environment());
     }
 
@@ -152,28 +157,34 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
-    void kill(List<Integer> nodes) throws InterruptedException {
+    public void kill(List<Integer> nodes) throws InterruptedException {
         nodes.forEach(node -> cluster.process(node).destroyForcibly());
         for (int node : nodes)
             cluster.process(node).waitFor();
     }
 
     /** Drops what a dead node kept in memory outside its process, as a reboot would. */
-    void reboot(int node) throws IOException {
+    public void reboot(int node) throws IOException {
         Disk.deleteTree(cluster.witnessDirectory(node));
     }
 
-    boolean running(int node) {
+    public boolean running(int node) {
         return cluster.process(node).isAlive();
     }
 
-    void setPaused(int node, boolean paused) throws IOException, InterruptedException {
+    public void setPaused(int node, boolean paused) throws IOException, InterruptedException {
         new ProcessBuilder("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + cluster.process(node).pid())
                 .inheritIO().start().waitFor();
     }
 
+    /** Pauses a node, and waits until its files stand still. */
+    public void freeze(int node) throws IOException, InterruptedException {
+        setPaused(node, true);
+        Thread.sleep(100); // A signal does not stop a thread that is in a system call.
+    }
+
     /** Blocks all that one node sends to another, whichever of them dialled. */
-    void block(int from, int to) {
+    public void block(int from, int to) {
         peers.forEach((route, proxy) -> {
             if (route.equals(new Route(from, to))) proxy.toTarget().setBlocked(true);
             if (route.equals(new Route(to, from))) proxy.fromTarget().setBlocked(true);
@@ -181,7 +192,7 @@ public final class Testbed implements AutoCloseable {
     }
 
     /** Ends every block. What was sent meanwhile is lost with its connection, or else arrives late. */
-    void heal(boolean loseBytes) {
+    public void heal(boolean loseBytes) {
         peers.values().forEach(proxy -> proxy.heal(loseBytes));
     }
 
@@ -189,12 +200,25 @@ public final class Testbed implements AutoCloseable {
         proxies().forEach(proxy -> proxy.setCutShare(share));
     }
 
-    Machine machine(int node) {
+    public Machine machine(int node) {
         return machines.get(node);
     }
 
-    DataDirectory data(int node) {
-        return new DataDirectory(directory.resolve("node-" + node).resolve("data"));
+    public Directory data(int node) {
+        return new Directory(directory.resolve("node-" + node).resolve("data"));
+    }
+
+    public Directory witness(int node) throws IOException {
+        return new Directory(cluster.witnessDirectory(node));
+    }
+
+    /** A place for a copy, which goes when the nodes' data does. */
+    public Path spare(String name) {
+        return directory.resolve(SPARES).resolve(name);
+    }
+
+    public LocalCluster cluster() {
+        return cluster;
     }
 
     /** Kills the nodes and frees their disks. Their logs stay. */
@@ -203,7 +227,7 @@ public final class Testbed implements AutoCloseable {
             cluster.kill(node);
         for (int node = 0; node <= lastNode; node++)
             data(node).empty();
-        Disk.deleteTree(directory.resolve("old-data"));
+        Disk.deleteTree(directory.resolve(SPARES));
     }
 
     private List<Proxy> proxies() {

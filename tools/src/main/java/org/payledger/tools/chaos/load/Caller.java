@@ -207,7 +207,7 @@ final class Caller {
         return -1;
     }
 
-    private static Reply reply(Response response) {
+    static Reply reply(Response response) {
         return new Reply(response.status(), response.replayed(), response.body());
     }
 

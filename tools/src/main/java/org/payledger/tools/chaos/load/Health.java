@@ -1,4 +1,6 @@
-package org.payledger.tools.chaos;
+package org.payledger.tools.chaos.load;
+
+import static org.payledger.tools.chaos.check.Promise.AUDIT;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
@@ -6,11 +8,11 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
@@ -21,20 +23,20 @@ import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** What the nodes say of themselves. */
-final class Health implements AutoCloseable {
+public final class Health implements AutoCloseable {
     private final EventLoopGroup loops = LoadClient.newLoops(1);
     private final LoadClient client;
     private final int nodes;
     private final Path clusterFile;
 
-    Health(LoadSettings settings, Path clusterFile) {
+    public Health(LoadSettings settings, Path clusterFile) {
         this.clusterFile = clusterFile;
         client = new LoadClient(loops.next(), settings);
         nodes = settings.urls().size();
     }
 
     /** Waits until every node says that it has caught up and can serve. */
-    void await(Duration patience) throws InterruptedException, TimeoutException {
+    public void await(Duration patience) throws InterruptedException, TimeoutException {
         long deadline = System.nanoTime() + patience.toNanos();
         while (true) {
             List<Response> answers = IntStream.range(0, nodes).mapToObj(node -> get(node, "/health")).toList();
@@ -44,16 +46,17 @@ final class Health implements AutoCloseable {
         }
     }
 
-    /** Runs {@code payledger verify}, and returns what it printed unless it found all well. */
-    Optional<String> verify() {
+    /** Runs {@code payledger verify}, and asks every node what its own audit has found. Both must find nothing. */
+    public void audit(Findings findings) {
         var text = new StringWriter();
         var out = new PrintWriter(text);
         int exitCode = new CommandLine(new VerifyCommand()).setOut(out).setErr(out).execute("--cluster=" + clusterFile);
-        return exitCode == 0 ? Optional.empty() : Optional.of(text.toString());
+        findings.expect(AUDIT, exitCode == 0, text::toString);
+        List<String> found = auditFindings();
+        findings.expect(AUDIT, found.isEmpty(), found::toString);
     }
 
-    /** What the ledger's own audit has found, on any node. */
-    List<String> auditFindings() {
+    private List<String> auditFindings() {
         return IntStream.range(0, nodes).mapToObj(node -> get(node, "/v1/status"))
                 .filter(answer -> answer.status() == 200)
                 .flatMap(answer -> Views.JSON.readTree(answer.body()).at("/audit/findings").valueStream())

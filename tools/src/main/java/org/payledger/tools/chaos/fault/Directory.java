@@ -4,26 +4,32 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A node's {@code data/}. The node must be paused or dead while it is touched. */
-record DataDirectory(Path path) {
-    void empty() throws IOException {
+/** One of a node's directories. The node must be paused or dead while it is touched. */
+public record Directory(Path path) {
+    public void empty() throws IOException {
         for (Path file : contents().reversed())
             Files.delete(file);
     }
 
-    /** Copies this directory over the one that {@link #restoreCopy} puts back. */
-    void saveCopy() throws IOException {
-        Files.createDirectories(copy().path);
-        copy().replaceWith(this);
+    /** Copies this directory over another, and returns that. */
+    public Directory copyTo(Path target) throws IOException {
+        var copy = new Directory(target);
+        copy.replaceWith(this);
+        return copy;
     }
 
-    void restoreCopy() throws IOException {
-        replaceWith(copy());
+    /** Files keep their times, as when a disk is put back to a snapshot. */
+    public void replaceWith(Directory source) throws IOException {
+        Files.createDirectories(path);
+        empty();
+        for (Path file : source.contents())
+            Files.copy(file, path.resolve(source.path.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
     }
 
     /** Flips a bit in, shortens or deletes a random file, and says what it did. */
@@ -70,18 +76,9 @@ record DataDirectory(Path path) {
         return random.nextInt(used);
     }
 
-    private DataDirectory copy() {
-        return new DataDirectory(path.resolve("../../old-data").normalize());
-    }
-
-    private void replaceWith(DataDirectory source) throws IOException {
-        empty();
-        for (Path file : source.contents())
-            Files.copy(file, path.resolve(source.path.relativize(file)));
-    }
-
     /** Everything inside, each directory before its contents. */
     List<Path> contents() throws IOException {
+        if (!Files.exists(path)) return List.of();
         try (Stream<Path> files = Files.walk(path)) {
             return files.skip(1).sorted().toList();
         }

@@ -1,0 +1,35 @@
+package org.payledger.tools.chaos.scenario;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
+/** Runs {@code payledger} commands as an operator would, each in its own process, and keeps what they print in a log. */
+record Commands(Path log) {
+    Process start(List<String> arguments) throws IOException {
+        Files.writeString(log, "$ payledger " + String.join(" ", arguments) + "\n", StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
+        Stream<String> java = Stream.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-cp", System.getProperty("java.class.path"), "org.payledger.tools.Main");
+        return new ProcessBuilder(Stream.concat(java, arguments.stream()).toList()).redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())).start();
+    }
+
+    /** Runs a command that must succeed. */
+    void run(List<String> arguments) throws IOException, InterruptedException, TimeoutException {
+        if (exitCode(start(arguments)) != 0) throw new IOException(arguments + " failed: see " + log);
+    }
+
+    int exitCode(Process command) throws InterruptedException, TimeoutException {
+        if (command.waitFor(Stage.PATIENCE.toSeconds(), TimeUnit.SECONDS)) return command.exitValue();
+        command.destroyForcibly();
+        throw new TimeoutException("a command did not end: see " + log);
+    }
+}

@@ -1,0 +1,168 @@
+package org.payledger.tools.chaos.scenario;
+
+import static org.payledger.tools.chaos.check.Promise.ONE_HISTORY;
+import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.payledger.tools.chaos.fault.Testbed;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * {@code force-quorum}, given twice, late, on two nodes and cut off. The command may refuse whatever it likes, so its exit
+ * code is not judged. Each script makes sure that a survivor holds every acknowledged payment, so none may be lost.
+ */
+record OrderScripts(Stage stage, Testbed bed) {
+    private static final Duration TO_TAKE_EFFECT = Duration.ofSeconds(10);
+    private static final int ROUNDS = 4;
+
+    /** Two nodes are lost. The order is cut off by a crash, given again, and repeated once it has worked and after the repair. */
+    void repeatedAndCutOff() throws IOException, InterruptedException, TimeoutException {
+        loseAllBut(List.of(0));
+        Process cutOff = startOrder(0);
+        Thread.sleep(700);
+        stage.kill(List.of(0));
+        cutOff.destroyForcibly().waitFor();
+        stage.start(List.of(0));
+        force(List.of(0));
+        stage.pay(List.of(0));
+        order(0);
+        stage.pay(List.of(0));
+        stage.start(bed.nodes());
+        stage.awaitHealth();
+        order(0);
+        order(1);
+        stage.offer(bed.nodes(), TO_TAKE_EFFECT);
+    }
+
+    /** The order is given on a stopped node, but the others return. An hour later all reboot, and that node starts first. */
+    void stale() throws IOException, InterruptedException, TimeoutException {
+        orderAndReturn();
+        for (int node : bed.nodes()) {
+            bed.machine(node).set(CLOCK_OFFSET_SECONDS, Duration.ofHours(1).toSeconds());
+            bed.reboot(node);
+        }
+        stage.start(List.of(0));
+        stage.tempt(List.of(0));
+        stage.start(bed.nodes());
+    }
+
+    /** The same, with no time between: the order is still fresh when the node starts, but the others have moved on. */
+    void overtaken() throws IOException, InterruptedException, TimeoutException {
+        orderAndReturn();
+        stage.start(List.of(0));
+        stage.offer(List.of(0), TO_TAKE_EFFECT);
+        stage.start(bed.nodes());
+    }
+
+    private void orderAndReturn() throws IOException, InterruptedException, TimeoutException {
+        stage.kill(List.of(0));
+        order(0);
+        stage.pay(List.of(1, 2));
+        stage.kill(List.of(1, 2));
+    }
+
+    /** The order is given while all is well. It must not lie in wait for the partition, or the restart, that comes next. */
+    void declined() throws IOException, InterruptedException, TimeoutException {
+        order(0);
+        stage.pay(bed.nodes());
+        stage.isolate(List.of(0));
+        stage.pay(List.of(1, 2));
+        stage.kill(List.of(0));
+        stage.start(List.of(0));
+        stage.tempt(List.of(0));
+        stage.heal();
+    }
+
+    /** A machine's snapshot is taken as it is given an order, and restored after the cluster has been repaired. */
+    void inOldCopy() throws IOException, InterruptedException, TimeoutException {
+        loseAllBut(List.of(0));
+        bed.freeze(0);
+        Process order = startOrder(0);
+        Thread.sleep(3000);
+        MachineImage image = MachineImage.take(bed, 0, "ordered");
+        stage.commands().exitCode(order);
+        force(List.of(0));
+        stage.start(bed.nodes());
+        stage.awaitHealth();
+        stage.pay(bed.nodes());
+        Thread.sleep(Stage.AGEING);
+        stage.isolate(List.of(0));
+        stage.kill(List.of(0));
+        image.restore(bed);
+        stage.start(List.of(0));
+        stage.tempt(List.of(0));
+        stage.heal();
+    }
+
+    /** Both survivors of five are given the order at once. Each is then asked to pay out all that some accounts hold. */
+    void rivals() throws IOException, InterruptedException, TimeoutException {
+        List<Integer> survivors = List.of(0, 1);
+        List<String> accounts = IntStream.range(0, 6).mapToObj(i -> "saver" + i).toList();
+        for (String account : accounts)
+            stage.insist(bed.nodes(), new OpenAccount(account, "customer", "USD", 1000, 0));
+        loseAllBut(survivors);
+        // Commands take uneven times to start, so the nodes meet them only when they wake together.
+        for (int node : survivors)
+            bed.setPaused(node, true);
+        List<Process> orders = List.of(startOrder(0), startOrder(1));
+        Thread.sleep(2000);
+        new ProcessBuilder("sh", "-c",
+                "kill -CONT " + bed.cluster().process(0).pid() + " " + bed.cluster().process(1).pid()).start()
+                .waitFor();
+        for (Process order : orders)
+            stage.commands().exitCode(order);
+        stage.offer(survivors, TO_TAKE_EFFECT);
+        for (String account : accounts) {
+            long payouts = survivors.stream().filter(node -> stage.attempt(node,
+                    new Transfer("{" + account + "}payout-" + node, account, "funding:USD", 1000, "USD")).succeeded())
+                    .count();
+            stage.findings().expect(ONE_HISTORY, payouts <= 1, () -> account + " was paid out by both survivors");
+        }
+        force(survivors);
+        stage.start(bed.nodes());
+    }
+
+    /** Does as the runbook says: gives the order on one survivor, and on the next if a shard still has no leader. */
+    void force(List<Integer> survivors) throws IOException, InterruptedException, TimeoutException {
+        for (int turn = 0; turn < ROUNDS * survivors.size(); turn++) {
+            int node = survivors.get(turn % survivors.size());
+            stage.await("node " + node + " to give its status", () -> !stage.status(node).isMissingNode());
+            order(node);
+            for (long end = System.nanoTime() + TO_TAKE_EFFECT.toNanos(); System.nanoTime() < end;) {
+                JsonNode shards = stage.status(node).path("shards");
+                if (!shards.isEmpty() && shards.valueStream().allMatch(shard -> shard.path("leader").isNumber()))
+                    return;
+                Thread.sleep(200);
+            }
+        }
+        throw new TimeoutException("force-quorum gives the nodes " + survivors + " no leader");
+    }
+
+    /** The last payments need a bare majority that includes the survivors, so these hold them all. */
+    private void loseAllBut(List<Integer> survivors) throws IOException, InterruptedException, TimeoutException {
+        int majority = survivors.size() + 1;
+        stage.destroy(bed.nodes().subList(majority, bed.nodes().size()));
+        stage.pay(survivors);
+        stage.destroy(List.of(majority - 1));
+        Thread.sleep(3000); // A leader takes a while to notice that it is alone.
+    }
+
+    private void order(int node) throws IOException, InterruptedException, TimeoutException {
+        stage.commands().exitCode(startOrder(node));
+    }
+
+    private Process startOrder(int node) throws IOException {
+        stage.step("force a quorum on node " + node);
+        List<String> line = new ArrayList<>(List.of("cluster", "force-quorum", "--accept-data-loss",
+                "--dir=" + bed.cluster().directory(node).root()));
+        IntStream.range(0, Stage.SHARDS).forEach(shard -> line.add(Integer.toString(shard)));
+        return stage.commands().start(line);
+    }
+}

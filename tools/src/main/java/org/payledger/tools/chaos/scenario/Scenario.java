@@ -1,0 +1,62 @@
+package org.payledger.tools.chaos.scenario;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.TimeoutException;
+
+/** The scenarios. The comment on each script tells its story. */
+public enum Scenario {
+    RESTORED_MACHINE,
+    RESTORED_MACHINES_OF_FIVE,
+    RESTART_BESIDE_DEAD_NODE,
+    SWAPPED_DISKS,
+    CLONED_DISK,
+    TWO_EMPTY_DISKS,
+    UNWRITABLE_DISK,
+    COPY_ELSEWHERE,
+    COPY_STARTED_TWICE,
+    COPY_THEN_ORIGINAL,
+    FORCED_QUORUM,
+    STALE_ORDER,
+    OVERTAKEN_ORDER,
+    DECLINED_ORDER,
+    ORDER_IN_OLD_COPY,
+    RIVAL_ORDERS;
+
+    /** Each node has a replica of every shard. */
+    int nodes() {
+        return this == RESTORED_MACHINES_OF_FIVE || this == RIVAL_ORDERS ? 5 : 3;
+    }
+
+    boolean needsMachines() {
+        return this == UNWRITABLE_DISK || this == STALE_ORDER;
+    }
+
+    void play(Stage stage) throws IOException, InterruptedException, TimeoutException {
+        var disks = new DiskScripts(stage, stage.bed());
+        var copies = new CopyScripts(stage, stage.bed());
+        var orders = new OrderScripts(stage, stage.bed());
+        switch (this) {
+            case RESTORED_MACHINE, RESTORED_MACHINES_OF_FIVE -> disks.restoredMachines();
+            case RESTART_BESIDE_DEAD_NODE -> disks.restartBesideDeadNode();
+            case SWAPPED_DISKS -> disks.swapped();
+            case CLONED_DISK -> disks.cloned();
+            case TWO_EMPTY_DISKS -> disks.twoEmpty();
+            case UNWRITABLE_DISK -> disks.unwritable();
+            case COPY_ELSEWHERE -> copies.elsewhere();
+            case COPY_STARTED_TWICE -> copies.startedTwice();
+            case COPY_THEN_ORIGINAL -> copies.thenOriginal();
+            case FORCED_QUORUM -> orders.repeatedAndCutOff();
+            case STALE_ORDER -> orders.stale();
+            case OVERTAKEN_ORDER -> orders.overtaken();
+            case DECLINED_ORDER -> orders.declined();
+            case ORDER_IN_OLD_COPY -> orders.inOldCopy();
+            case RIVAL_ORDERS -> orders.rivals();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}
