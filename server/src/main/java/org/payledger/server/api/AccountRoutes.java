@@ -21,8 +21,8 @@ final class AccountRoutes {
 
     static void addTo(Routes routes) {
         routes.get("/v1/accounts/{id}", Permission.READ, AccountRoutes::account);
-        routes.get("/v1/accounts/{id}/sub_accounts", Permission.READ, AccountRoutes::subAccounts);
-        routes.get("/v1/accounts/{id}/entries", Permission.READ, AccountRoutes::statement);
+        routes.list("/v1/accounts/{id}/sub_accounts", AccountRoutes::subAccounts);
+        routes.list("/v1/accounts/{id}/entries", AccountRoutes::statement);
     }
 
     /** The account as it was when created. */

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
@@ -65,8 +64,8 @@ public final class ApiServer implements AutoCloseable {
         ExceptionRoutes.addTo(routes);
         new KeyRoutes(keys, options.clock()).addTo(routes);
         routes.get("/health", Permission.PUBLIC, _ -> health(options.ready().getAsBoolean() && keys.loaded()));
-        routes.get("/metrics", Permission.PUBLIC, _ -> CompletableFuture.supplyAsync(() -> metrics(options.registry()),
-                Thread::startVirtualThread));
+        Metrics metrics = new Metrics(options.registry());
+        routes.get("/metrics", Permission.PUBLIC, _ -> metrics.scrape());
         Response openApi = new Response(200, "application/yaml", openApi());
         routes.get("/openapi.yaml", Permission.PUBLIC, _ -> openApi.now());
 
@@ -101,11 +100,6 @@ public final class ApiServer implements AutoCloseable {
         return Response
                 .json(200, json -> json.writeStartObject().writeStringProperty("status", "ready").writeEndObject())
                 .now();
-    }
-
-    private static Response metrics(PrometheusMeterRegistry registry) {
-        return new Response(200, "text/plain; version=0.0.4; charset=utf-8",
-                registry.scrape().getBytes(StandardCharsets.UTF_8));
     }
 
     private static byte[] openApi() {

@@ -18,7 +18,7 @@ final class ExceptionRoutes {
     private ExceptionRoutes() {}
 
     static void addTo(Routes routes) {
-        routes.get("/v1/exceptions", Permission.READ, ExceptionRoutes::list);
+        routes.list("/v1/exceptions", ExceptionRoutes::list);
         routes.post("/v1/exceptions/{id}/close", Permission.WRITE, ExceptionRoutes::close);
     }
 

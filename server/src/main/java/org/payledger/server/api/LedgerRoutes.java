@@ -16,10 +16,10 @@ final class LedgerRoutes {
 
     static void addTo(Routes routes) {
         routes.post("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
-        routes.get("/v1/balances", Permission.READ, LedgerRoutes::balances);
+        routes.list("/v1/balances", LedgerRoutes::balances);
         routes.get("/v1/feed", Permission.READ, request -> Response.json(200, json -> json.writeStartObject()
                 .writeNumberProperty("partitions", request.gateway().shards()).writeEndObject()).now());
-        routes.get("/v1/feed/{partition}", Permission.READ, LedgerRoutes::feed);
+        routes.list("/v1/feed/{partition}", LedgerRoutes::feed);
     }
 
     private static CompletableFuture<Response> snapshot(Request request) {

@@ -16,6 +16,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -28,11 +29,13 @@ final class TransactionRoutes {
     private TransactionRoutes() {}
 
     static void addTo(Routes routes) {
-        routes.get("/v1/payments", Permission.READ, TransactionRoutes::payments);
+        routes.get("/v1/payments", Permission.READ,
+                target -> target.contains("?key=") && !target.contains("&") ? Lane.READS : Lane.LISTS,
+                TransactionRoutes::payments);
         routes.get("/v1/payments/{id}", Permission.READ,
                 request -> find(request, Ids.PAYMENT, Cause.Payment.class, PAYMENT_NOT_FOUND)
                         .thenApply(found -> payment(request, found)));
-        routes.get("/v1/payments/{id}/timeline", Permission.READ, TransactionRoutes::timeline);
+        routes.list("/v1/payments/{id}/timeline", TransactionRoutes::timeline);
         routes.get("/v1/transfers/{id}", Permission.READ,
                 request -> find(request, Ids.TRANSFER, Cause.Transfer.class, TRANSACTION_NOT_FOUND)
                         .thenApply(found -> Response.json(200,

@@ -19,6 +19,8 @@ final class WriteRoutes {
     private static final byte[] NO_FIELDS = {'{', '}'};
 
     private final Traffic traffic;
+    @SuppressWarnings("ThreadLocalUsage") // A process may serve several ledgers, as tests do.
+    private final ThreadLocal<Attempts> attempts = ThreadLocal.withInitial(Attempts::new);
 
     WriteRoutes(Traffic traffic) {
         this.traffic = traffic;
@@ -79,7 +81,7 @@ final class WriteRoutes {
     private CompletableFuture<Answer> submit(Request request, Orders kind, String id, String key, Fields body) {
         Ids ids = request.gateway().ids();
         Order order = kind.read(body, id, ids);
-        return request.gateway().submit(key, order, request.repeats(), request::wanted).handle((outcome, failure) -> {
+        return attempts.get().submit(request, key, order).handle((outcome, failure) -> {
             Answer answer = failure != null
                     ? Answer.of(failure)
                     : Answer.of(outcome, recorded -> json -> Documents.created(json, ids, recorded));

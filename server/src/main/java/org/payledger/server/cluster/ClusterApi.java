@@ -11,6 +11,7 @@ import org.payledger.ledger.model.ShardStatus;
 import org.payledger.net.Address;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
@@ -36,7 +37,8 @@ public final class ClusterApi {
     }
 
     public void addTo(Routes routes) {
-        routes.get("/v1/status", Permission.READ, _ -> status().thenApply(status -> Response.of(200, status)));
+        routes.get("/v1/status", Permission.READ, _ -> Lane.OPERATIONS,
+                _ -> status().thenApply(status -> Response.of(200, status)));
         routes.get("/v1/cluster", Permission.ADMIN, _ -> change(map -> map));
         routes.post("/v1/cluster/nodes", Permission.ADMIN, this::add);
         routes.delete("/v1/cluster/nodes/{id}", Permission.ADMIN, this::drain);

@@ -1,99 +1,149 @@
 package org.payledger.server.http;
 
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
- * Keeps the work that one event loop has under way to what it finishes in half a second, so that what is let in is
- * answered before its caller or its gateway gives up. That adapts to the machine and to the requests with no setting. A
- * burst or a failover that is over within the same time meets no refusal. A loop that is short of processor time keeps
- * a shorter queue, since a refusal waits behind the earlier requests on its connection. Work is measured in bytes.
+ * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room, and is refused if it
+ * has not started within half a second.</b>
+ *
+ * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
+ * in the last quarter of a second if that is more, so that a slow disk or a distant peer does not starve it. Callers
+ * take turns. A caller's requests start in order, unless the oldest has used up half of its wait: then the newest go
+ * first, since their senders are surely still there. Waiting costs nothing, so it also slows a flood to a rate at which
+ * refusing is cheap. Nothing here remembers an overload once it has passed.
  */
 final class Admission {
-    private static final int SLICES = 5;
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    static final long WINDOW_NANOS = SLICES * SLICE_NANOS;
-    /** This much is always let in, so that the loop finds out when it could do more. */
-    static final int FLOOR_BYTES = 128 << 10;
-    static final int FLOOR_REQUESTS = 8;
-    /** Until it has finished this much, a loop's code is still being compiled, and its lag says nothing of its capacity. */
-    static final long WARM_BYTES = 128 << 20;
-    /** Its first requests are slower still, but only for a second or two. */
-    private static final long COLD_BYTES = 4 << 20;
-    private static final long COLD_PATIENCE_NANOS = 4 * WINDOW_NANOS;
+    /** A request in line. */
+    interface Waiter {
+        /** False once it has been answered in some other way, or its connection has closed. */
+        boolean isWaiting();
 
-    private final long[] finishedIn = new long[SLICES];
-    private long slice;
-    /** The most finished in a window lately. It fades, but slowly, so that a short queue does not feed on itself. */
-    private long best;
-    private long everFinished;
-    private long bytes;
-    private int requests;
-    private boolean behind;
-    private long behindSinceNanos;
-    private long lastBehindNanos;
+        /** Starts the request, and calls {@link #started} with its cost. */
+        void start();
 
-    /**
-     * If it returns true, call {@link #finished} when the request has been answered.
-     *
-     * @param favoured whether it may use room that is kept from other requests
-     * @param queueNanos see {@link Lag#queueNanos}
-     */
-    boolean admit(int size, boolean favoured, long queueNanos, long nanos) {
-        long counted = favoured ? bytes / 2 : bytes;
-        if (counted > FLOOR_BYTES && requests >= FLOOR_REQUESTS) {
-            long lately = finishedLately(nanos);
-            if (queueNanos < WINDOW_NANOS && everFinished > WARM_BYTES
-                    && counted > Math.max(lately, best) * queueNanos / WINDOW_NANOS)
-                return false;
-            if (counted > lately && staysBehind(nanos)) return false;
+        void refuse();
+    }
+
+    static final long WAIT_NANOS = MILLISECONDS.toNanos(500);
+    private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(250);
+    /** The time for refusals in one turn. It is apart from that for starting requests, which refusals must never use up. */
+    private static final long REFUSING_NANOS = MICROSECONDS.toNanos(125);
+
+    private record Ticket(Waiter waiter, long sinceNanos) {}
+
+    /** The requests of one caller, oldest first. */
+    private record Line(Object caller, ArrayDeque<Ticket> tickets) {}
+
+    private final Lane lane;
+    private final long leastRoom;
+    private final long mostRoom;
+    private final LongSupplier stopwatch;
+    private final Map<Object, Line> lines = new HashMap<>();
+    /** The same lines, in the order of their turns. */
+    private final ArrayDeque<Line> turns = new ArrayDeque<>();
+    private long underWay;
+    private double finishedLately;
+    private long nowNanos;
+
+    /** @param stopwatch times the slices of a turn */
+    Admission(Lane lane, long leastRoom, long mostRoom, LongSupplier stopwatch) {
+        this.lane = lane;
+        this.leastRoom = leastRoom;
+        this.mostRoom = lane.grows ? Math.max(leastRoom, mostRoom) : leastRoom;
+        this.stopwatch = stopwatch;
+    }
+
+    /** Begins a turn, which comes this long after the last one. */
+    void advance(long elapsedNanos) {
+        nowNanos += elapsedNanos;
+        finishedLately *= Math.exp(-elapsedNanos / HORIZON_NANOS);
+    }
+
+    /** Puts a request in line behind those of an equal {@code caller}. */
+    void join(Object caller, Waiter waiter) {
+        Line line = lines.get(caller);
+        if (line == null) {
+            line = new Line(caller, new ArrayDeque<>());
+            lines.put(caller, line);
+            turns.add(line);
         }
-        force(size);
-        return true;
+        line.tickets.add(new Ticket(waiter, nowNanos));
     }
 
-    /** Lets a request in whatever the load. */
-    void force(int size) {
-        bytes += size;
-        requests++;
+    /** Starts and refuses what is due, as far as one turn allows, and returns whether more may be due already. */
+    boolean serve() {
+        if (turns.isEmpty()) return false;
+        boolean moreToStart = startSome();
+        boolean moreToRefuse = refuseSome();
+        return moreToStart || moreToRefuse;
     }
 
-    void finished(int size, long nanos) {
-        bytes -= size;
-        requests--;
-        everFinished += size;
-        advance(nanos);
-        finishedIn[Math.floorMod(slice, SLICES)] += size;
+    boolean hasWaiters() {
+        return !turns.isEmpty();
     }
 
-    private boolean staysBehind(long nanos) {
-        if (!behind || nanos - lastBehindNanos > WINDOW_NANOS) behindSinceNanos = nanos;
-        behind = true;
-        lastBehindNanos = nanos;
-        return nanos - behindSinceNanos > (everFinished < COLD_BYTES ? COLD_PATIENCE_NANOS : WINDOW_NANOS);
+    boolean hasRoom() {
+        return underWay < Math.clamp((long) finishedLately, leastRoom, mostRoom);
     }
 
-    private long finishedLately(long nanos) {
-        advance(nanos);
-        return sum();
+    /** May be stale when read from another thread. */
+    long underWay() {
+        return underWay;
     }
 
-    private long sum() {
-        long sum = 0;
-        for (long part : finishedIn)
-            sum += part;
-        return sum;
+    void started(int cost) {
+        underWay += cost;
     }
 
-    private void advance(long nanos) {
-        long now = Math.floorDiv(nanos, SLICE_NANOS);
-        if (Math.abs(now - slice) >= SLICES) {
-            Arrays.fill(finishedIn, 0);
-            slice = now;
+    /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
+    void finished(int cost, boolean served) {
+        underWay -= cost;
+        if (served) finishedLately += cost;
+    }
+
+    private boolean startSome() {
+        long begun = stopwatch.getAsLong();
+        while (!turns.isEmpty() && hasRoom()) {
+            Line line = turns.remove();
+            Ticket next = waited(line) > WAIT_NANOS / 2 ? line.tickets.removeLast() : line.tickets.removeFirst();
+            endTurnOf(line);
+            if (next.waiter.isWaiting()) next.waiter.start();
+            if (stopwatch.getAsLong() - begun > lane.sliceNanos) return !turns.isEmpty() && hasRoom();
         }
-        for (; slice < now; slice++) {
-            best = Math.max(sum(), best - best / 32);
-            finishedIn[Math.floorMod(slice + 1, SLICES)] = 0;
+        return false;
+    }
+
+    private boolean refuseSome() {
+        long begun = stopwatch.getAsLong();
+        for (int unseen = turns.size(); unseen > 0; unseen--) {
+            Line line = turns.remove();
+            boolean timeLeft = true;
+            while (timeLeft && !line.tickets.isEmpty() && waited(line) >= WAIT_NANOS) {
+                Waiter stale = line.tickets.removeFirst().waiter;
+                if (stale.isWaiting()) stale.refuse();
+                timeLeft = stopwatch.getAsLong() - begun <= REFUSING_NANOS;
+            }
+            endTurnOf(line);
+            if (!timeLeft) return true;
+        }
+        return false;
+    }
+
+    private long waited(Line line) {
+        return nowNanos - line.tickets.getFirst().sinceNanos;
+    }
+
+    private void endTurnOf(Line line) {
+        if (line.tickets.isEmpty()) {
+            lines.remove(line.caller);
+        } else {
+            turns.add(line);
         }
     }
 }

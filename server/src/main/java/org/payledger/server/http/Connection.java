@@ -1,311 +1,424 @@
 package org.payledger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's connection: gathers requests, runs them side by side, and writes their answers in order. */
+/**
+ * One client's connection. It parses one request ahead and puts that in line. Requests that have started run side by
+ * side, and their answers leave in order. Nothing more is parsed while the caller leaves an answer unread.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    private static final int WRITE_BYTES = 256 << 10;
+    /** Refusals are made in advance, since under overload they outnumber the other answers. */
+    private static final Response BUSY = Problem
+            .overloaded("this node is taking requests faster than it can answer them")
+            .response();
+    private static final Response FULL = Problem.overloaded("this node has no memory left for requests").response();
+    /** The cost of requests under way, and the size of unsent answers, at which a connection starts no more. */
+    private static final int PIPELINE_BYTES = 1 << 20;
+    /** The socket is not read while this much waits to be parsed, or eight times as much of a body. */
+    private static final int UNPARSED_BYTES = 32 << 10;
+    /** One turn of one connection ends after this many parts or requests, or once it has started this cost. */
+    private static final int TURN_STEPS = 32;
+    private static final int TURN_BYTES = 64 << 10;
     private static final int LINGER_SECONDS = 2;
 
     private final SocketChannel channel;
     private final Loop loop;
     private final Router router;
     private final Guard guard;
-    private final Limits limits;
-    private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
+    private final Outbox outbox;
+    private @Nullable RequestReader reader;
 
     /** The request whose body is arriving. If it has been refused already, the body is thrown away. */
     private @Nullable Exchange receiving;
+    /** The whole request that has yet to start. */
+    private @Nullable Exchange waiting;
     private @Nullable Problem turnedAway;
+    private boolean known;
+    private boolean everRequested;
     private boolean lastRequestSeen;
-    private boolean closing;
-    private boolean sendScheduled;
-    private boolean reading = true;
-    private long unreadBytes;
-    private long activeNanos = System.nanoTime();
+    private boolean closeAfterNext;
+    private boolean inputEnded;
+    private boolean garbled;
+    private boolean lingering;
+    private boolean ready;
+    /** Whether the parser waits for the caller, and since when it has waited for this head or body. */
+    private boolean starved = true;
+    private long starvedNanos = System.nanoTime();
+    private long underWayBytes;
+    private int lastReadBytes = Exchange.FIRST_READ_BYTES;
+    private long heldBytes;
+    private long holdingSinceNanos;
 
-    Connection(SocketChannel channel, Loop loop, Router router, Guard guard, Limits limits) {
+    Connection(SocketChannel channel, Loop loop, Router router, Guard guard) {
         this.channel = channel;
         this.loop = loop;
         this.router = router;
         this.guard = guard;
-        this.limits = limits;
+        outbox = new Outbox(channel, this::proceedSoon);
     }
 
     /** Refuses the next request, and closes after it. */
     void turnAway(Problem reason) {
         turnedAway = reason;
-        channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+        channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    void closeAfterNext() {
+        closeAfterNext = true;
     }
 
     /** Takes no more requests, and closes once those begun are answered. */
     void drain() {
         lastRequestSeen = true;
-        Exchange last = unanswered.peekLast();
-        if (last == null) {
-            channel.close();
+        Exchange last = outbox.last();
+        if (last != null) last.keepAlive = false;
+        proceedSoon();
+    }
+
+    void close() {
+        channel.close();
+        forget();
+    }
+
+    void closeIfStalled(Limits limits, long nowNanos) {
+        boolean headIsDue = receiving == null && (!everRequested || (reader != null && reader.isMidRequest()));
+        long starvedFor = starved ? nowNanos - starvedNanos : 0;
+        if ((headIsDue && starvedFor > limits.headTimeout().toNanos())
+                || (receiving != null && starvedFor > limits.transferTimeout().toNanos())
+                || quietNanos(nowNanos) > (outbox.isBlocked() ? limits.transferTimeout() : limits.idleTimeout())
+                        .toNanos()) {
+            close();
+        }
+    }
+
+    /** How long it is since the caller was last answered, or 0 while it waits for the node. */
+    long quietNanos(long nowNanos) {
+        return outbox.isEmpty() || outbox.isBlocked() ? nowNanos - outbox.wroteNanos() : 0;
+    }
+
+    /** The memory that it holds, times how long it has held any. */
+    double byteNanos(long nowNanos) {
+        return (double) heldBytes * (nowNanos - holdingSinceNanos + 1);
+    }
+
+    /** Frees memory: by refusing a request if its body is most of what is held, or else by closing. */
+    void giveWay() {
+        Exchange upload = receiving != null ? receiving : waiting;
+        if (upload != null && upload.bodyBytesHeld() > heldBytes / 2) {
+            answer(upload, FULL);
         } else {
-            last.keepAlive = false;
+            close();
         }
     }
 
-    void closeAfterNext() {
-        closing = true;
+    /** Whether the caller may still be waiting. One that has stopped sending has most likely gone. */
+    boolean isWanted() {
+        return !inputEnded && reader != null;
     }
 
-    void closeIfStalled(long nowNanos) {
-        boolean stalled = receiving == null
-                ? nowNanos - activeNanos > limits.idleTimeout().toNanos()
-                : nowNanos - receiving.startNanos > limits.receiveTimeout().toNanos();
-        if (stalled) channel.close();
+    boolean isWaiting(Exchange exchange) {
+        return exchange.equals(waiting);
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        try {
-            if (message instanceof HttpRequest head && !lastRequestSeen) begin(head);
-            if (message instanceof HttpContent content && receiving != null) receive(receiving, content);
-        } finally {
-            ReferenceCountUtil.release(message);
+    /** Sends what is answered, and puts the next request in line. */
+    void proceed() {
+        ready = false;
+        send();
+        Exchange next = parse();
+        if (next != null) lineUp(next);
+        settle();
+    }
+
+    /** Starts or refuses the request that was in line, and those behind it that have waited for the same thing. */
+    void takeTurn(Exchange first, boolean admitted) {
+        long costBefore = underWayBytes;
+        Exchange next = first;
+        for (int steps = 1; next != null; steps++) {
+            if (admitted) start(next);
+            else
+                answer(next, BUSY);
+            next = parse();
+            if (next == null) break;
+            boolean more = steps < TURN_STEPS && underWayBytes + outbox.heldBytes() - costBefore < TURN_BYTES;
+            Admission lane = loop.admission(next.lane);
+            boolean follows = (next.lane == first.lane && next.caller.equals(first.caller))
+                    || (admitted && lane.hasRoom() && !lane.hasWaiters());
+            if (!more || !follows || next.seeksKey) {
+                lineUp(next);
+                break;
+            }
         }
+        send();
+        settle();
+    }
+
+    private void lineUp(Exchange exchange) {
+        if (exchange.seeksKey) return;
+        loop.admission(exchange.lane).join(exchange.caller, exchange);
+        loop.wake();
+    }
+
+    /** Parses until a request is whole and unanswered, and returns it. */
+    private @Nullable Exchange parse() {
+        for (int steps = 0; reader != null && mayParse(); steps++) {
+            if (steps == TURN_STEPS) {
+                proceedSoon();
+                return null;
+            }
+            HttpObject part = null;
+            try {
+                boolean wasMidRequest = reader.isMidRequest();
+                part = reader.next();
+                if (part == null) {
+                    if (!starved || (!wasMidRequest && reader.isMidRequest())) starvedNanos = System.nanoTime();
+                    starved = true;
+                    return null;
+                }
+                if (part instanceof HttpRequest head) begin(head);
+                if (part instanceof HttpContent content && receiving != null) receive(receiving, content);
+            } catch (Exception e) {
+                fail(e);
+            } finally {
+                ReferenceCountUtil.release(part);
+            }
+            if (waiting != null) return waiting;
+        }
+        starved = false;
+        return null;
+    }
+
+    private boolean mayParse() {
+        return receiving != null || (waiting == null && !lastRequestSeen && !outbox.isBlocked()
+                && underWayBytes + outbox.heldBytes() < PIPELINE_BYTES);
     }
 
     private void begin(HttpRequest head) {
-        activeNanos = System.nanoTime();
-        Exchange exchange = new Exchange(head, router.unmatched(), activeNanos);
-        if (closing) exchange.keepAlive = false;
-        unanswered.add(exchange);
+        Exchange exchange = new Exchange(this, head, router.unmatched(), System.nanoTime());
+        outbox.add(exchange);
         receiving = exchange;
+        everRequested = true;
+        garbled = head.decoderResult().isFailure();
+        starved = false;
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         try {
-            if (head.decoderResult().isFailure()) throw malformed(exchange, head.decoderResult().cause());
-            if (turnedAway != null) {
-                exchange.keepAlive = false;
-                throw turnedAway;
-            }
-            Router.Match match = router.match(head.method(), head.uri());
-            exchange.endpoint = match.endpoint();
-            exchange.parameter = match.parameter();
-            checkLength(exchange, HttpUtil.getContentLength(head, 0L));
-            exchange.trusted = guard.check(exchange);
-            if (!reserve(exchange, Limits.REQUEST_OVERHEAD_BYTES)) {
-                if (expectsContinue) exchange.keepAlive = false;
-            } else if (expectsContinue) {
-                exchange.awaitsContinue = true;
-                sendSoon();
-            }
-            if (!exchange.trusted && exchange.response == null) receiveFromStranger(exchange);
+            Heads.check(exchange);
+            if (turnedAway != null) throw turnedAway;
+            exchange.keepAlive = HttpUtil.isKeepAlive(head) && !closeAfterNext;
+            router.match(exchange);
+            exchange.checkLength(HttpUtil.getContentLength(head, 0L));
+            identify(exchange);
+            exchange.awaitsContinue = expectsContinue;
+            if (expectsContinue) proceedSoon();
         } catch (Problem problem) {
             // A caller that was waiting for leave may or may not send its body now, so the stream cannot be trusted.
             if (expectsContinue) exchange.keepAlive = false;
-            Response refusal = problem.response();
-            answer(exchange,
-                    problem.status() == 405 ? refusal.withHeader("Allow", router.allowed(head.uri())) : refusal);
+            answer(exchange, router.refusal(problem, head));
         }
         if (!exchange.keepAlive) lastRequestSeen = true;
-        if (unanswered.size() >= limits.pipelineDepth()) throttle();
     }
 
-    private void receiveFromStranger(Exchange exchange) {
-        loop.addStranger(this);
-        if (exchange.endpoint.route().permission() == Permission.PUBLIC) return;
-        exchange.keySearch = guard.lookFor(exchange, channel.eventLoop()).whenComplete((_, failure) -> {
-            if (!exchange.equals(receiving)) return;
-            loop.removeStranger(this);
-            if (failure != null) refuseUpload(Problem.of(failure).response());
+    /** Callers take turns by API key. Those with none go by endpoint, and apart from any that have proved themselves. */
+    private void identify(Exchange exchange) {
+        if (exchange.endpoint.route().permission() == Permission.PUBLIC) {
+            exchange.caller = known ? exchange.endpoint.route().path() : exchange.endpoint;
+            return;
+        }
+        boolean trusted = guard.check(exchange);
+        exchange.caller = exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        if (trusted) {
+            recognize();
+            return;
+        }
+        CompletableFuture<?> search = guard.lookFor(exchange, channel.eventLoop());
+        exchange.seeksKey = true;
+        search.whenComplete((_, failure) -> {
+            exchange.seeksKey = false;
+            if (failure == null) recognize();
+            if (failure != null && exchange.response == null) answer(exchange, Problem.of(failure).response());
+            if (isWaiting(exchange)) lineUp(exchange);
         });
     }
 
-    /** Answers the request whose body is arriving, and throws the body away. */
-    void refuseUpload(Response refusal) {
-        if (receiving != null && receiving.response == null) answer(receiving, refusal);
+    private void recognize() {
+        if (!known) loop.occupancy().recognize(this);
+        known = true;
     }
 
     private void receive(Exchange exchange, HttpContent content) {
         boolean last = content instanceof LastHttpContent;
-        if (last) receiving = null;
+        if (last) {
+            receiving = null;
+            starved = false;
+        }
+        if (content.decoderResult().isFailure()) {
+            exchange.keepAlive = false;
+            lastRequestSeen = true;
+            garbled = true;
+        }
+        if (exchange.response != null) return;
         try {
-            if (content.decoderResult().isFailure()) throw malformed(exchange, content.decoderResult().cause());
-            if (exchange.response != null) return;
-            checkLength(exchange, (long) exchange.bodyLength() + content.content().readableBytes());
-            if (!reserve(exchange, content.content().readableBytes())) return;
+            Heads.checkSyntax(content.decoderResult());
             exchange.append(content.content());
-            if (last) dispatch(exchange);
-        } catch (RuntimeException failure) {
-            if (exchange.response == null) answer(exchange, Problem.of(failure).response());
-        } finally {
-            if (last && !exchange.trusted) loop.removeStranger(this);
+            if (last) waiting = exchange;
+        } catch (Problem problem) {
+            answer(exchange, problem.response());
         }
     }
 
-    private Problem malformed(Exchange exchange, Throwable cause) {
-        exchange.keepAlive = false;
-        lastRequestSeen = true;
-        return cause instanceof TooLongFrameException
-                ? Problem.tooLarge("the request line may have " + Limits.REQUEST_LINE_BYTES + " bytes, and the headers "
-                        + Limits.HEADER_BYTES)
-                : Problem.invalid("the request is not valid HTTP/1.1");
-    }
-
-    private static void checkLength(Exchange exchange, long bodyBytes) {
-        int limit = exchange.endpoint.route().maxBodyBytes();
-        if (bodyBytes > limit) throw Problem.tooLarge("the body may have at most " + limit + " bytes");
-    }
-
-    /** Refuses the request if there is no room. */
-    private boolean reserve(Exchange exchange, int bytes) {
-        boolean room = loop.reserve(bytes, this);
-        if (room) exchange.reservedBytes += bytes;
-        else
-            answer(exchange, Loop.FULL);
-        return room;
-    }
-
-    private void dispatch(Exchange exchange) {
-        if (!loop.admit(exchange, System.nanoTime())) {
-            answer(exchange, Loop.BUSY);
-            return;
-        }
-        Handler handler = exchange.endpoint.route().handler();
-        Request request = new Request(exchange, exchange.takeBody(), loop);
-        CompletableFuture<Response> handled = exchange.keySearch == null
-                ? handler.handle(request)
-                : exchange.keySearch.thenCompose(_ -> handler.handle(request));
-        handled.whenComplete((response, failure) -> {
+    private void start(Exchange exchange) {
+        waiting = null;
+        int cost = exchange.cost(lastReadBytes);
+        underWayBytes += cost;
+        loop.admission(exchange.lane).started(cost);
+        exchange.handle(loop).whenComplete((response, failure) -> {
             Response answer = failure == null ? response : Problem.of(failure).response();
             if (channel.eventLoop().inEventLoop()) {
-                answer(exchange, answer);
+                finish(exchange, cost, answer);
             } else {
-                channel.eventLoop().execute(() -> answer(exchange, answer));
+                channel.eventLoop().execute(() -> finish(exchange, cost, answer));
             }
         });
     }
 
+    private void finish(Exchange exchange, int cost, Response response) {
+        underWayBytes -= cost;
+        loop.admission(exchange.lane).finished(cost, !Problem.isRetryable(response.status()));
+        if (response.status() < 300) {
+            if (exchange.lane == Lane.NOTIFICATIONS) recognize();
+            if (!exchange.lane.grows && exchange.lane != Lane.LISTS) lastReadBytes = response.body().length;
+        }
+        answer(exchange, response);
+        loop.wake();
+    }
+
     private void answer(Exchange exchange, Response response) {
-        exchange.response = response;
-        release(exchange);
-        long now = System.nanoTime();
-        loop.finished(exchange, response.status(), now);
-        exchange.endpoint.record(response.status(), now - exchange.startNanos);
-        if (!channel.isActive()) return;
-        if (addUnread(exchange.responseBytes()) && unreadBytes > WRITE_BYTES && !channel.isWritable()) channel.close();
-        sendSoon();
+        if (isWaiting(exchange)) waiting = null;
+        exchange.answer(response);
+        if (reader == null) return;
+        outbox.answered(exchange);
+        proceedSoon();
+        count();
     }
 
-    private boolean addUnread(long bytes) {
-        unreadBytes += bytes;
-        return loop.addUnread(bytes);
+    private void proceedSoon() {
+        if (ready || reader == null) return;
+        ready = true;
+        loop.soon(this, known);
     }
 
-    private void release(Exchange exchange) {
-        loop.release(exchange.reservedBytes);
-        exchange.reservedBytes = 0;
-        exchange.dropBody();
+    private void send() {
+        if (outbox.send(loop.dateLine())) proceedSoon();
     }
 
-    private void sendSoon() {
-        if (sendScheduled) return;
-        sendScheduled = true;
-        loop.sendSoon(this);
-    }
-
-    /** Writes the answers at the front of the queue, as few buffers and one flush. */
-    void send() {
-        sendScheduled = false;
-        if (!channel.isActive()) return;
-        for (int bytes = readyBytes(); bytes > 0 && channel.isWritable(); bytes = readyBytes()) {
-            ByteBuf out = channel.alloc().ioBuffer(bytes);
-            boolean keepAlive = true;
-            for (int left = bytes; left > 0 && keepAlive;) {
-                Exchange exchange = unanswered.remove();
-                left -= exchange.responseBytes();
-                addUnread(-exchange.responseBytes());
-                exchange.writeResponse(out);
-                keepAlive = exchange.keepAlive;
+    /** After any work: counts memory, decides whether to read on, and closes if nothing more can happen. */
+    private void settle() {
+        count();
+        if (reader == null) return;
+        if (outbox.hasEnded() || (lastRequestSeen && outbox.isEmpty())) {
+            if (!outbox.isBlocked()) end(reader);
+        } else if (inputEnded && starved && !ready) {
+            if (receiving != null && receiving.response == null) {
+                receiving.keepAlive = false;
+                answer(receiving, Problem.invalid("the request ends before its body does").response());
             }
-            activeNanos = System.nanoTime();
-            if (!keepAlive) {
-                closeAfter(channel.writeAndFlush(out));
-                return;
-            }
-            channel.writeAndFlush(out, channel.voidPromise());
-        }
-        Exchange next = unanswered.peek();
-        if (next != null && next.awaitsContinue && next.response == null) {
-            next.awaitsContinue = false;
-            channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), "HTTP/1.1 100 Continue\r\n\r\n"));
-        }
-        throttle();
-    }
-
-    private int readyBytes() {
-        int bytes = 0;
-        for (Exchange exchange : unanswered) {
-            if (exchange.response == null || bytes >= WRITE_BYTES) break;
-            bytes += exchange.responseBytes();
-        }
-        return bytes;
-    }
-
-    /** Closing with unread input would reset the connection and could destroy the answer, so wait a little. */
-    private void closeAfter(ChannelFuture written) {
-        if (receiving == null) {
-            written.addListener(ChannelFutureListener.CLOSE);
-        } else {
-            read(true);
-            written.addListener(_ -> channel.shutdownOutput());
-            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+            if (outbox.isEmpty()) close();
+        } else if (!inputEnded) {
+            channel.config().setAutoRead(reader.unparsedBytes() < (receiving == null ? 1 : 8) * UNPARSED_BYTES);
         }
     }
 
-    private void throttle() {
-        boolean bodyIsDue = receiving != null && receiving.response == null && unanswered.size() == 1;
-        read(bodyIsDue || unanswered.size() < limits.pipelineDepth());
+    /** Closing with unread input would reset the connection and could destroy the answer, so it then waits a little. */
+    private void end(RequestReader input) {
+        if (inputEnded || (receiving == null && input.unparsedBytes() == 0 && !garbled && !lingering)) {
+            close();
+        } else if (!lingering) {
+            lingering = true;
+            receiving = null;
+            input.discard();
+            channel.config().setAutoRead(true);
+            channel.shutdownOutput();
+            channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
+        }
     }
 
-    private void read(boolean wanted) {
-        if (wanted == reading) return;
-        reading = wanted;
-        channel.config().setAutoRead(wanted);
+    private void count() {
+        Exchange upload = receiving != null ? receiving : waiting;
+        long holds = reader == null
+                ? 0
+                : reader.heldBytes() + outbox.heldBytes() + (upload == null ? 0 : upload.unstartedBytes());
+        long change = holds - heldBytes;
+        if (heldBytes == 0 && holds > 0) holdingSinceNanos = System.nanoTime();
+        heldBytes = holds;
+        if (change != 0) loop.hold(change);
     }
 
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (channel.isWritable()) sendSoon();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        if (receiving != null) release(receiving);
+    private void forget() {
+        if (reader == null) return;
+        reader.discard();
+        reader = null;
+        outbox.discard();
+        if (waiting != null) waiting.dropBody();
         receiving = null;
-        loop.removeStranger(this);
-        unanswered.forEach(exchange -> exchange.abandoned = true);
-        unanswered.clear();
-        addUnread(-unreadBytes);
+        waiting = null;
+        loop.occupancy().remove(this);
+        count();
+    }
+
+    private void fail(Throwable cause) {
+        LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+        close();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        reader = new RequestReader(context);
+        loop.occupancy().add(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (reader == null || lingering) {
+            ReferenceCountUtil.release(bytes);
+            return;
+        }
+        reader.add((ByteBuf) bytes);
+        proceedSoon();
+        settle();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof ChannelInputShutdownEvent)) return;
+        inputEnded = true;
+        // Whether all that has arrived is parsed is known only once the parser has tried again.
+        starved = false;
+        proceedSoon();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        forget();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-        channel.close();
+        fail(cause);
     }
 }

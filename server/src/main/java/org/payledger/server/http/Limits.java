@@ -1,28 +1,35 @@
 package org.payledger.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
  * The bounds on what callers can make a node hold.
  *
- * @param connections open connections; one more gets a 429 and is closed
- * @param inFlightBytes for each event loop, the bodies of unanswered requests plus {@link #REQUEST_OVERHEAD_BYTES} for
- *     each; beyond it, requests get a 429
- * @param pipelineDepth unanswered requests on one connection; beyond it, the connection is not read
- * @param receiveTimeout how long a request may take to arrive, from its head to its last byte
- * @param idleTimeout how long a connection may go without beginning a request or taking an answer
+ * @param connections open connections; see {@link Occupancy} for what happens beyond it
+ * @param memoryBytes what all connections may hold of requests that have not started and answers that have not left
+ * @param roomBytes the least room of each lane of each event loop; see {@link Admission}
+ * @param headTimeout how long a request's head may take to arrive, and a new connection to begin one
+ * @param transferTimeout how long a request's body may take to arrive, and an answer to leave
+ * @param idleTimeout how long a connection may rest between requests
  */
-public record Limits(int connections, int inFlightBytes, int pipelineDepth, Duration receiveTimeout,
+public record Limits(int connections, long memoryBytes, int roomBytes, Duration headTimeout, Duration transferTimeout,
         Duration idleTimeout) {
-    public static final Limits DEFAULT = new Limits(16_384, 8 << 20, 1024, Duration.ofSeconds(30),
-            Duration.ofMinutes(5));
-
     public static final int REQUEST_LINE_BYTES = 4096;
     public static final int HEADER_BYTES = 16 << 10;
+    public static final int HEADER_FIELDS = 200;
     public static final int BODY_BYTES = 64 << 10;
     public static final int LARGE_BODY_BYTES = 4 << 20;
     public static final int JSON_DEPTH = 32;
-    /** For each event loop, the answers that wait for their callers to read; beyond it, slow readers are cut off. */
-    public static final int UNREAD_BYTES = 32 << 20;
-    public static final int REQUEST_OVERHEAD_BYTES = 384;
+    private static final int MOST_CONNECTIONS = 16_384;
+
+    /** Connections get half of this process's file descriptors, which leaves storage its own, and an eighth of its heap. */
+    public static final Limits DEFAULT = new Limits((int) Math.min(MOST_CONNECTIONS, descriptors() / 2),
+            Runtime.getRuntime().maxMemory() / 8, 2 << 20, Duration.ofSeconds(10), Duration.ofSeconds(30),
+            Duration.ofMinutes(5));
+
+    private static long descriptors() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+    }
 }

@@ -1,39 +1,51 @@
 package org.payledger.server.http;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DateFormatter;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
 import java.util.Queue;
-import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import org.payledger.ledger.gateway.Gateway;
 
-/** What the connections of one event loop share. Only that loop changes it. */
+/**
+ * What the connections of one event loop share. Sockets only hand over bytes. Parsing, starting and answering are done
+ * in <b>turns</b>, each a few milliseconds at most, between which the event loop polls and does its other work. Only
+ * that loop changes this.
+ */
 final class Loop {
-    /** Refusals are made in advance, since under overload they outnumber the other answers. */
-    static final Response FULL = Problem.overloaded("this node has too many requests in flight").response();
-    static final Response BUSY = Problem.overloaded("this node is taking requests faster than it can answer them")
-            .response();
+    private static final long KNOWN_SLICE_NANOS = MICROSECONDS.toNanos(1000);
+    private static final long STRANGERS_SLICE_NANOS = MICROSECONDS.toNanos(250);
+    /** While requests wait, a turn comes at least this often. */
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
     private final EventLoop eventLoop;
     private final Gateway gateway;
-    private final int budgetBytes;
-    private final Queue<Connection> answered = new ArrayDeque<>();
-    private final Runnable sendAnswers = this::sendAnswers;
-    private final Admission admission = new Admission();
-    private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
-    private final Lag lag;
-    private final RecentKeys recentKeys;
-    private boolean sendScheduled;
-    private int inFlightBytes;
-    private long unreadBytes;
+    private final Occupancy occupancy;
+    private final List<Admission> lanes;
+    /** Connections with something to parse or to send. */
+    private final Queue<Connection> readyKnown = new ArrayDeque<>();
+    private final Queue<Connection> readyStrangers = new ArrayDeque<>();
+    private final Runnable turn = this::turn;
+    private boolean turnDue;
+    private boolean tickDue;
+    private boolean freeing;
+    private boolean anyWaited;
+    private long turnedNanos = System.nanoTime();
+    private long dateSecond;
+    private String dateLine = "";
 
-    Loop(EventLoop eventLoop, Gateway gateway, int budgetBytes, RecentKeys recentKeys) {
-        this.recentKeys = recentKeys;
-        this.gateway = gateway;
+    Loop(EventLoop eventLoop, Gateway gateway, long memoryBytes, int roomBytes) {
         this.eventLoop = eventLoop;
-        lag = new Lag(tick -> eventLoop.schedule(tick, Lag.TICK_NANOS, TimeUnit.NANOSECONDS), System::nanoTime);
-        this.budgetBytes = budgetBytes;
+        this.gateway = gateway;
+        occupancy = new Occupancy(memoryBytes);
+        lanes = Arrays.stream(Lane.values())
+                .map(lane -> new Admission(lane, roomBytes, memoryBytes / 4, System::nanoTime)).toList();
     }
 
     EventLoop eventLoop() {
@@ -44,77 +56,98 @@ final class Loop {
         return gateway;
     }
 
-    /** Whether a whole request may go ahead. If so, call {@link #finished} when it has its answer. */
-    boolean admit(Exchange exchange, long nanos) {
-        Permission permission = exchange.endpoint.route().permission();
-        // Operators and their probes must get through to a node that is overloaded.
-        if (permission == Permission.ADMIN || (permission == Permission.PUBLIC && exchange.bodyLength() == 0)) {
-            admission.force(exchange.reservedBytes);
-        } else {
-            exchange.keyMark = RecentKeys.mark(exchange.head.headers().get(Request.IDEMPOTENCY_KEY));
-            exchange.repeats = recentKeys.contains(exchange.keyMark);
-            if (!admission.admit(exchange.reservedBytes, exchange.repeats, lag.queueNanos(nanos), nanos)) {
-                lag.refused();
-                return false;
-            }
-        }
-        exchange.admittedBytes = exchange.reservedBytes;
-        return true;
+    Occupancy occupancy() {
+        return occupancy;
     }
 
-    void finished(Exchange exchange, int status, long nanos) {
-        if (exchange.admittedBytes == 0) return;
-        admission.finished(exchange.admittedBytes, nanos);
-        if (status != BUSY.status()) recentKeys.add(exchange.keyMark);
+    Admission admission(Lane lane) {
+        return lanes.get(lane.ordinal());
     }
 
-    /** Notes a connection on which a body is arriving from a caller who has proved nothing yet. */
-    void addStranger(Connection connection) {
-        strangers.add(connection);
-    }
-
-    void removeStranger(Connection connection) {
-        strangers.remove(connection);
+    /** The {@code Date} header of this turn's answers. */
+    String dateLine() {
+        return dateLine;
     }
 
     /** May be stale when read from another thread. */
-    int inFlightBytes() {
-        return inFlightBytes;
+    long inFlightBytes() {
+        return occupancy.heldBytes() + lanes.stream().mapToLong(Admission::underWay).sum();
     }
 
-    /** Makes room by refusing strangers' uploads, the slowest first, so that they cannot keep others out. */
-    boolean reserve(int bytes, Connection asker) {
-        while (inFlightBytes + bytes > budgetBytes) {
-            if (strangers.isEmpty() || strangers.getFirst().equals(asker)) return false;
-            strangers.removeFirst().refuseUpload(FULL);
+    /** Counts a change in what a connection holds. If that is too much, connections give way at once, perhaps this one. */
+    void hold(long bytes) {
+        if (!occupancy.hold(bytes) || freeing) return;
+        freeing = true;
+        occupancy.freeMemory(System.nanoTime());
+        freeing = false;
+    }
+
+    /** Has the connection {@link Connection#proceed} after the work that is ready now, so that its answers share a write. */
+    void soon(Connection connection, boolean known) {
+        (known ? readyKnown : readyStrangers).add(connection);
+        wake();
+    }
+
+    void wake() {
+        if (turnDue) return;
+        turnDue = true;
+        eventLoop.execute(turn);
+    }
+
+    private void turn() {
+        boolean more = false;
+        try {
+            keepTime();
+            proceed(readyKnown, KNOWN_SLICE_NANOS);
+            proceed(readyStrangers, STRANGERS_SLICE_NANOS);
+            anyWaited = false;
+            for (Admission lane : lanes) {
+                more |= lane.serve();
+            }
+        } finally {
+            planNextTurn(more);
         }
-        inFlightBytes += bytes;
-        return true;
     }
 
-    void release(int bytes) {
-        inFlightBytes -= bytes;
-    }
-
-    /** Counts answers that have yet to be written, and returns whether there are too many. */
-    boolean addUnread(long bytes) {
-        unreadBytes += bytes;
-        return unreadBytes > Limits.UNREAD_BYTES;
-    }
-
-    /** Has the connection send after the work that is ready now, so that its answers share one system call. */
-    void sendSoon(Connection connection) {
-        answered.add(connection);
-        if (!sendScheduled) {
-            sendScheduled = true;
-            eventLoop.execute(sendAnswers);
+    private void planNextTurn(boolean more) {
+        for (Admission lane : lanes) {
+            anyWaited |= lane.hasWaiters();
+            more |= lane.hasWaiters() && lane.hasRoom();
+        }
+        turnDue = more || !readyKnown.isEmpty() || !readyStrangers.isEmpty();
+        if (turnDue) {
+            // A plain task would run before the loop polls again, and a scheduled one runs after.
+            eventLoop.schedule(turn, 0, NANOSECONDS);
+        } else if (anyWaited && !tickDue) {
+            tickDue = true;
+            eventLoop.schedule(this::tick, TICK_NANOS, NANOSECONDS);
         }
     }
 
-    private void sendAnswers() {
-        sendScheduled = false;
-        for (int left = answered.size(); left > 0; left--) {
-            answered.remove().send();
+    private void tick() {
+        tickDue = false;
+        wake();
+    }
+
+    private static void proceed(Queue<Connection> ready, long sliceNanos) {
+        long begun = System.nanoTime();
+        while (!ready.isEmpty() && System.nanoTime() - begun < sliceNanos) {
+            ready.remove().proceed();
         }
+    }
+
+    @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
+    private void keepTime() {
+        long now = System.nanoTime();
+        // A pause of the whole process, as for loading classes, is no overload, so it does not use up anyone's wait.
+        long elapsed = anyWaited ? Math.min(now - turnedNanos, 4 * TICK_NANOS) : now - turnedNanos;
+        turnedNanos = now;
+        for (Admission lane : lanes) {
+            lane.advance(elapsed);
+        }
+        long millis = System.currentTimeMillis();
+        if (millis / 1000 == dateSecond) return;
+        dateSecond = millis / 1000;
+        dateLine = "Date: " + DateFormatter.format(new Date(millis)) + "\r\n";
     }
 }

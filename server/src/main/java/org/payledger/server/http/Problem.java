@@ -75,6 +75,10 @@ public final class Problem extends CompletionException implements Json.Body {
     }
 
     public boolean retryable() {
+        return isRetryable(status);
+    }
+
+    public static boolean isRetryable(int status) {
         return status == 429 || status == 503;
     }
 

@@ -45,12 +45,7 @@ public final class Request {
 
     /** Whether the caller still waits for the answer. To be asked on the event loop. */
     public boolean wanted() {
-        return !exchange.abandoned;
-    }
-
-    /** Whether this node has probably worked on the request's idempotency key before. */
-    public boolean repeats() {
-        return exchange.repeats;
+        return exchange.connection.isWanted();
     }
 
     /** When the request's head arrived, by {@link System#nanoTime}. */

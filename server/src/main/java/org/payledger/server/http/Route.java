@@ -1,9 +1,16 @@
 package org.payledger.server.http;
 
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.function.Function;
 
-/** One endpoint. In the path, a segment such as {@code {id}} matches any one segment. */
-public record Route(HttpMethod method, String path, Permission permission, int maxBodyBytes, Handler handler) {
+/**
+ * One endpoint. In the path, a segment such as {@code {id}} matches any one segment.
+ *
+ * @param lane the lane of a request, given its target
+ */
+public record Route(HttpMethod method, String path, Permission permission, int maxBodyBytes,
+        Function<String, Lane> lane,
+        Handler handler) {
     @Override
     public String toString() {
         return method + " " + path;

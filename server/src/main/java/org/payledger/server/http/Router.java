@@ -2,6 +2,7 @@ package org.payledger.server.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,20 +10,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Finds the endpoint for a request. A literal path wins over one with a placeholder. */
 final class Router {
-    record Match(Endpoint endpoint, String parameter) {}
+    private static final Response NOTHING = new Response(200, "text/plain", new byte[0]);
 
     /** A path with one placeholder, between a prefix and a suffix. */
     private record Template(String prefix, String suffix, Map<HttpMethod, Endpoint> endpoints) {
-        @Nullable
-        String segmentOf(String path) {
+        boolean matches(String path) {
             int end = path.length() - suffix.length();
-            if (end <= prefix.length() || !path.startsWith(prefix) || !path.endsWith(suffix)) return null;
+            if (end <= prefix.length() || !path.startsWith(prefix) || !path.endsWith(suffix)) return false;
             int slash = path.indexOf('/', prefix.length());
-            return slash >= 0 && slash < end ? null : path.substring(prefix.length(), end);
+            return slash < 0 || slash >= end;
+        }
+
+        String segmentOf(String path) {
+            return path.substring(prefix.length(), path.length() - suffix.length());
         }
     }
 
@@ -36,7 +40,9 @@ final class Router {
             byPath.computeIfAbsent(route.path(), _ -> new LinkedHashMap<>())
                     .put(route.method(), new Endpoint(route, registry));
         }
+        byPath.put("*", new LinkedHashMap<>());
         byPath.forEach((path, endpoints) -> {
+            endpoints.put(HttpMethod.OPTIONS, new Endpoint(options(path, endpoints), registry));
             int open = path.indexOf('{');
             if (open != path.lastIndexOf('{')) throw new IllegalArgumentException(path + " has several placeholders");
             if (open < 0) {
@@ -45,9 +51,10 @@ final class Router {
                 templates.add(new Template(path.substring(0, open), path.substring(path.indexOf('}') + 1), endpoints));
             }
         });
-        unmatched = new Endpoint(new Route(HttpMethod.valueOf("ANY"), "unmatched", Permission.PUBLIC, 0, _ -> {
-            throw new IllegalStateException("an unmatched request was dispatched");
-        }), registry);
+        unmatched = new Endpoint(new Route(HttpMethod.valueOf("ANY"), "unmatched", Permission.PUBLIC, 0,
+                _ -> Lane.PUBLIC, _ -> {
+                    throw new IllegalStateException("an unmatched request was dispatched");
+                }), registry);
     }
 
     /** Stands in for requests that match no route, in metrics. */
@@ -55,24 +62,43 @@ final class Router {
         return unmatched;
     }
 
-    Match match(HttpMethod method, String uri) {
-        String path = pathOf(uri);
+    /** Gives a request its endpoint, parameter and lane. */
+    void match(Exchange exchange) {
+        String path = pathOf(exchange.head.uri());
         Map<HttpMethod, Endpoint> endpoints = literals.get(path);
-        if (endpoints != null) return new Match(choose(endpoints, method), "");
+        if (endpoints == null) {
+            Template template = templateOf(path);
+            endpoints = template.endpoints();
+            exchange.parameter = decode(template.segmentOf(path));
+        }
+        exchange.endpoint = choose(endpoints, exchange.head.method());
+        exchange.lane = exchange.endpoint.route().lane().apply(exchange.head.uri());
+    }
+
+    /** The answer to a request that is refused for its head. A 405 must say which methods are allowed. */
+    Response refusal(Problem problem, HttpRequest head) {
+        if (problem.status() != 405) return problem.response();
+        String path = pathOf(head.uri());
+        Map<HttpMethod, Endpoint> endpoints = literals.get(path);
+        return problem.response().withHeader("Allow",
+                names(endpoints != null ? endpoints : templateOf(path).endpoints()));
+    }
+
+    private Template templateOf(String path) {
         for (Template template : templates) {
-            String segment = template.segmentOf(path);
-            if (segment != null) return new Match(choose(template.endpoints(), method), decode(segment));
+            if (template.matches(path)) return template;
         }
         throw new Problem(404, "not_found", "there is no endpoint at " + Problem.quote(path));
     }
 
-    /** The value of the {@code Allow} header that must accompany a 405 for this target. */
-    String allowed(String uri) {
-        String path = pathOf(uri);
-        Map<HttpMethod, Endpoint> endpoints = literals.containsKey(path)
-                ? literals.get(path)
-                : templates.stream().filter(t -> t.segmentOf(path) != null).findFirst().orElseThrow().endpoints();
-        return names(endpoints);
+    /** HAProxy checks health with OPTIONS unless told otherwise, so there it has the status that GET would have. */
+    private static Route options(String path, Map<HttpMethod, Endpoint> endpoints) {
+        Response allowed = NOTHING.withHeader("Allow", names(endpoints));
+        Endpoint health = path.equals("/health") ? endpoints.get(HttpMethod.GET) : null;
+        return new Route(HttpMethod.OPTIONS, path, Permission.PUBLIC, Limits.BODY_BYTES, _ -> Lane.PUBLIC,
+                request -> health == null
+                        ? allowed.now()
+                        : health.route().handler().handle(request).thenApply(_ -> allowed));
     }
 
     private static String pathOf(String uri) {
@@ -81,7 +107,8 @@ final class Router {
         if (path.startsWith("/")) return path;
         int authority = path.indexOf("://");
         int slash = authority < 0 ? -1 : path.indexOf('/', authority + 3);
-        return slash < 0 ? path : path.substring(slash);
+        if (slash < 0) return authority < 0 ? path : "/";
+        return path.substring(slash);
     }
 
     private static Endpoint choose(Map<HttpMethod, Endpoint> endpoints, HttpMethod method) {
@@ -91,7 +118,9 @@ final class Router {
     }
 
     private static String names(Map<HttpMethod, Endpoint> endpoints) {
-        return endpoints.keySet().stream().map(HttpMethod::name).collect(Collectors.joining(", "));
+        return Stream.concat(endpoints.keySet().stream(), Stream.of(HttpMethod.OPTIONS)).distinct()
+                .map(method -> method.equals(HttpMethod.GET) ? "GET, HEAD" : method.name())
+                .collect(Collectors.joining(", "));
     }
 
     private static String decode(String segment) {

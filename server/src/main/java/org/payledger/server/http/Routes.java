@@ -3,30 +3,53 @@ package org.payledger.server.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** The endpoints of a server. Add them all before it starts. */
 public final class Routes {
     private final List<Route> routes = new ArrayList<>();
 
     public Routes get(String path, Permission permission, Handler handler) {
-        return add(new Route(HttpMethod.GET, path, permission, Limits.BODY_BYTES, handler));
+        return add(HttpMethod.GET, path, permission, Limits.BODY_BYTES, handler);
+    }
+
+    /** Like {@link #get}, for requests that do not all go in the lane that their permission implies. */
+    public Routes get(String path, Permission permission, Function<String, Lane> laneOfTarget, Handler handler) {
+        return add(new Route(HttpMethod.GET, path, permission, Limits.BODY_BYTES, laneOfTarget, handler));
+    }
+
+    /** A read of many rows. */
+    public Routes list(String path, Handler handler) {
+        return get(path, Permission.READ, _ -> Lane.LISTS, handler);
     }
 
     public Routes post(String path, Permission permission, Handler handler) {
-        return add(new Route(HttpMethod.POST, path, permission, Limits.BODY_BYTES, handler));
+        return add(HttpMethod.POST, path, permission, Limits.BODY_BYTES, handler);
     }
 
     /** Like {@link #post}, for bodies of up to {@link Limits#LARGE_BODY_BYTES}. */
     public Routes postLarge(String path, Permission permission, Handler handler) {
-        return add(new Route(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, handler));
+        return add(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, handler);
     }
 
     public Routes delete(String path, Permission permission, Handler handler) {
-        return add(new Route(HttpMethod.DELETE, path, permission, Limits.BODY_BYTES, handler));
+        return add(HttpMethod.DELETE, path, permission, Limits.BODY_BYTES, handler);
     }
 
     public List<Route> all() {
         return List.copyOf(routes);
+    }
+
+    private Routes add(HttpMethod method, String path, Permission permission, int maxBodyBytes, Handler handler) {
+        boolean reads = method.equals(HttpMethod.GET);
+        Lane lane = switch (permission) {
+            case PUBLIC -> reads ? Lane.PUBLIC : Lane.NOTIFICATIONS;
+            // The one such request that is not a GET takes a snapshot, which visits every shard.
+            case READ -> reads ? Lane.READS : Lane.LISTS;
+            case WRITE -> Lane.WRITES;
+            case ADMIN -> Lane.OPERATIONS;
+        };
+        return add(new Route(method, path, permission, maxBodyBytes, _ -> lane, handler));
     }
 
     private Routes add(Route route) {

@@ -3,5 +3,8 @@
  *
  * <p>A connection belongs to one event loop. Handlers are called on that loop and must not block it; their futures may
  * complete on any thread. Pipelined requests run concurrently and are answered in order.
+ *
+ * <p>Three bounds keep callers from stopping a node. {@code Admission} bounds the work under way, {@code Occupancy} the
+ * connections and their memory, and {@code Loop} the time for which they hold an event loop.
  */
 package org.payledger.server.http;

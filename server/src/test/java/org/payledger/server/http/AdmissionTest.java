@@ -1,88 +1,111 @@
 package org.payledger.server.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Drives a queue that is served at a fixed rate, a simulated millisecond at a time. */
+/** The rule against a model of a ledger, in steps of a millisecond. */
 class AdmissionTest {
-    private static final int SIZE = 500;
-    private static final int CAPACITY = 20;
+    private static final int COST = 1000;
+    private static final int ROOM = 100 * COST;
+    private static final int PEAK = 10;
 
-    private record Phase(int served, int refused, long lastWaitMillis) {}
+    private record Started(String caller, int arrivedMillis, int startedMillis) {}
 
-    private final Admission admission = new Admission();
-    private final ArrayDeque<Long> queue = new ArrayDeque<>();
-    private long queueNanos = Admission.WINDOW_NANOS;
-    private long millis = -5_000;
+    private final ArrayDeque<Started> underWay = new ArrayDeque<>();
+    private final List<Started> finished = new ArrayList<>();
+    private Admission admission = admission(Lane.WRITES);
+    private int millis;
+    private int refused;
 
-    @Test
-    void staysBusyWithBoundedWaitsAtThreeTimesCapacityAndRecovers() {
-        run(3_000, 3 * CAPACITY, CAPACITY);
-        Phase overloaded = run(5_000, 3 * CAPACITY, CAPACITY);
-        assertThat(overloaded.served()).isEqualTo(5_000 * CAPACITY);
-        assertThat(overloaded.lastWaitMillis()).isLessThanOrEqualTo(500);
-        assertThat(run(1_200, CAPACITY / 2, CAPACITY).lastWaitMillis()).isZero();
-        assertThat(run(1_000, CAPACITY / 2, CAPACITY).refused()).isZero();
+    private static Admission admission(Lane lane) {
+        return new Admission(lane, ROOM, 1000L * ROOM, () -> 0);
     }
 
-    @Test
-    void refusesNothingOfABurstFromIdle() {
-        assertThat(run(1, 10_000, CAPACITY).refused()).isZero();
-    }
+    private void offer(String caller, int count) {
+        int arrived = millis;
+        for (int i = 0; i < count; i++) {
+            admission.join(caller, new Admission.Waiter() {
+                @Override
+                public boolean isWaiting() {
+                    return true;
+                }
 
-    @Test
-    void refusesNothingDuringAFailover() {
-        run(1_000, CAPACITY / 4, CAPACITY);
-        assertThat(run(500, CAPACITY / 4, 0).refused() + run(1_000, CAPACITY / 4, CAPACITY).refused()).isZero();
-    }
+                @Override
+                public void start() {
+                    admission.started(COST);
+                    underWay.add(new Started(caller, arrived, millis));
+                }
 
-    @Test
-    void opensUpAgainAfterALongOutage() {
-        assertThat(run(3_000, CAPACITY / 2, 0).refused()).isPositive();
-        run(1_000, CAPACITY / 2, CAPACITY);
-        assertThat(run(1_000, CAPACITY / 2, CAPACITY).refused()).isZero();
-    }
-
-    @Test
-    void aShortQueueBoundsWaitsAndLeavesRoomForRepeatedKeys() {
-        run(Math.toIntExact(Admission.WARM_BYTES / SIZE / CAPACITY), CAPACITY, CAPACITY);
-        queueNanos = Lag.SHORTEST_QUEUE_NANOS;
-        Phase overloaded = run(5_000, 3 * CAPACITY, CAPACITY);
-        assertThat(overloaded.served()).isEqualTo(5_000 * CAPACITY);
-        assertThat(overloaded.lastWaitMillis()).isLessThanOrEqualTo(50);
-        assertThat(run(1, 3 * CAPACITY, 0).refused()).isPositive();
-        assertThat(admission.admit(SIZE, false, queueNanos, millis * 1_000_000)).isFalse();
-        assertThat(admission.admit(SIZE, true, queueNanos, millis * 1_000_000)).isTrue();
-    }
-
-    @Test
-    void refusesNothingWhileTheFirstRequestsLoadTheCode() {
-        assertThat(run(1_500, CAPACITY / 4, 1).refused() + run(1_000, CAPACITY / 4, CAPACITY).refused()).isZero();
-    }
-
-    @Test
-    void aColdLoopKeepsTheLongQueueThoughItLags() {
-        queueNanos = Lag.SHORTEST_QUEUE_NANOS;
-        assertThat(run(400, 2 * CAPACITY, CAPACITY).refused()).isZero();
-    }
-
-    private Phase run(int duration, int offered, int capacity) {
-        int served = 0;
-        int refused = 0;
-        long wait = 0;
-        for (long end = millis + duration; millis < end; millis++) {
-            for (int i = 0; i < offered; i++) {
-                if (admission.admit(SIZE, false, queueNanos, millis * 1_000_000)) queue.add(millis);
-                else
+                @Override
+                public void refuse() {
                     refused++;
-            }
-            for (int i = 0; i < capacity && !queue.isEmpty(); i++, served++) {
-                wait = millis - queue.remove();
-                admission.finished(SIZE, millis * 1_000_000);
-            }
+                }
+            });
         }
-        return new Phase(served, refused, wait);
+    }
+
+    /** The ledger finishes at most {@link #PEAK} requests a millisecond, none sooner than its latency. */
+    private void run(int duration, int latencyMillis, Runnable eachMillisecond) {
+        finished.clear();
+        refused = 0;
+        for (int end = millis + duration; millis < end; millis++) {
+            admission.advance(MILLISECONDS.toNanos(1));
+            for (int i = 0; i < PEAK && !underWay.isEmpty()
+                    && underWay.element().startedMillis + latencyMillis <= millis; i++) {
+                finished.add(underWay.remove());
+                admission.finished(COST, true);
+            }
+            eachMillisecond.run();
+            admission.serve();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10})
+    void keepsItsPeakUnderAFloodAndForgetsItWithinASecond(int times) {
+        run(3000, 5, () -> offer("a", times * PEAK));
+        run(1000, 5, () -> offer("a", times * PEAK));
+        assertThat(finished).hasSize(1000 * PEAK)
+                .allMatch(request -> request.startedMillis - request.arrivedMillis < 5);
+        assertThat(refused).isBetween(950 * (times - 1) * PEAK, 1050 * (times - 1) * PEAK);
+        assertThat(underWay).hasSizeLessThan(260 * PEAK);
+
+        run(1000, 5, () -> offer("a", PEAK / 2));
+        run(100, 5, () -> offer("a", PEAK / 2));
+        assertThat(refused).isZero();
+        assertThat(underWay).hasSizeLessThanOrEqualTo(5 * PEAK);
+    }
+
+    @Test
+    void servesABurstFromIdleInOrderWithNoRefusal() {
+        offer("a", 200 * PEAK);
+        run(300, 5, () -> {});
+        assertThat(finished).hasSize(200 * PEAK);
+    }
+
+    @Test
+    void makesRoomForWritesThatAreSlowOnlyBecauseTheyTravelFar() {
+        run(5000, 150, () -> offer("a", PEAK / 2));
+        run(1000, 150, () -> offer("a", PEAK / 2));
+        assertThat(refused).isZero();
+        assertThat(finished).hasSize(1000 * PEAK / 2);
+    }
+
+    @Test
+    void givesAModestCallerAllThatItAsksBesideAGreedyOne() {
+        admission = admission(Lane.READS);
+        run(2000, 5, () -> {
+            offer("greedy", 10 * PEAK);
+            offer("modest", 1);
+        });
+        assertThat(finished.stream().filter(request -> request.caller.equals("modest"))).hasSizeGreaterThan(1980);
+        assertThat(underWay).hasSizeLessThanOrEqualTo(ROOM / COST);
     }
 }

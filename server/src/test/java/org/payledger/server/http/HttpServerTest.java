@@ -1,95 +1,30 @@
 package org.payledger.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.gateway.Unavailable;
-import org.payledger.server.api.MemoryLedger;
 
 @Timeout(30)
-class HttpServerTest {
-    private static final Duration LONG = Duration.ofMinutes(1);
-    private static final String WAIT = "GET /wait HTTP/1.1\r\n\r\n";
-
-    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
-    private final BlockingQueue<CompletableFuture<Response>> waiting = new LinkedBlockingQueue<>();
-    private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
-    private final List<Wire> wires = new ArrayList<>();
-    private final List<HttpServer> servers = new ArrayList<>();
-
-    private HttpServer start(Limits limits) {
-        Routes routes = new Routes()
-                .post("/echo", Permission.PUBLIC, request -> new Response(200, "text/plain", request.body()).now())
-                .get("/names/{id}/text", Permission.PUBLIC, request -> text(request.parameter()).now())
-                .get("/write", Permission.WRITE, _ -> text("done").now())
-                .post("/upload", Permission.WRITE, _ -> text("done").now())
-                .get("/wait", Permission.PUBLIC, this::hold)
-                .get("/keyed", Permission.READ, this::hold);
-        Map<String, Permission> keys = Map.of("reader", Permission.READ, "admin", Permission.ADMIN);
-        HttpServer server = new HttpServer(
-                new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
-                        NioServerSocketChannel.class, null, limits),
-                routes, new MemoryLedger(1)::gateway, key -> keys.getOrDefault(key, Permission.PUBLIC), registry);
-        servers.add(server);
-        return server;
-    }
-
-    private CompletableFuture<Response> hold(Request request) {
-        requests.add(request);
-        CompletableFuture<Response> answer = new CompletableFuture<>();
-        waiting.add(answer);
-        return answer;
-    }
-
-    private Wire connect(HttpServer server) {
-        wires.add(new Wire(server.address()));
-        return wires.getLast();
-    }
-
-    private Wire connect() {
-        return connect(start(Limits.DEFAULT));
-    }
-
-    private static Response text(String text) {
-        return new Response(200, "text/plain", text.getBytes(UTF_8));
-    }
-
-    @AfterEach
-    void stop() {
-        wires.forEach(Wire::close);
-        servers.forEach(HttpServer::close);
-        loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
-    }
-
+class HttpServerTest extends ServerFixture {
     @Test
     void answersPipelinedRequestsInOrderHoweverTheyFinish() throws InterruptedException {
-        Wire wire = connect().send(WAIT + "GET /missing HTTP/1.1\r\n\r\n" + WAIT);
+        Wire wire = connect().send(WAIT + "GET /missing HTTP/1.1\r\nHost: t\r\n\r\n" + WAIT);
         CompletableFuture<Response> first = waiting.take();
         waiting.take().complete(text("third"));
         first.complete(text("first"));
@@ -100,8 +35,8 @@ class HttpServerTest {
     }
 
     @Test
-    void resumesReadingAfterAFullPipeline() {
-        Wire wire = connect(start(new Limits(10, 1 << 20, 2, LONG, LONG)));
+    void answersALongPipelineWhole() {
+        Wire wire = connect(start(Limits.DEFAULT));
         String body = "x".repeat(3000);
         Thread.ofVirtual().start(() -> {
             for (int i = 0; i < 2000; i++) {
@@ -115,27 +50,32 @@ class HttpServerTest {
 
     @Test
     void readsChunkedBodiesAndGrantsLeaveToContinue() {
-        Wire wire = connect().send("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n");
+        Wire wire = connect()
+                .send("POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n");
         assertThat(wire.read().status()).isEqualTo(100);
         assertThat(wire.send("2\r\nab\r\n1\r\nc\r\n0\r\n\r\n").read().body()).isEqualTo("abc");
     }
 
     @Test
     void refusesALargeBodyBeforeItArrivesAndKeepsTheConnection() {
-        Wire wire = connect().send("POST /echo HTTP/1.1\r\nContent-Length: 100000\r\n\r\n");
+        Wire wire = connect().send("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 100000\r\n\r\n");
         assertThat(wire.read().text("code")).isEqualTo("too_large");
         assertThat(wire.send(new byte[100_000]).call("POST", "/echo", "next").body()).isEqualTo("next");
-        wire.send("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n20000\r\n").send(new byte[0x20000]);
+        wire.send("POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n20000\r\n")
+                .send(new byte[0x20000]);
         assertThat(wire.read().status()).isEqualTo(413);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"nonsense\r\n\r\n", "GET /wait HTTP/x\r\n\r\n", "GET /wait HTTP/1.1\r\nno colon\r\n\r\n",
-            "POST /echo HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
-            "POST /echo HTTP/1.1\r\nContent-Length: 99999999999999999999\r\n\r\n",
-            "POST /echo HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
-            "POST /echo HTTP/1.1\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
-            "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"})
+    @ValueSource(strings = {"GET /wait HTTP/1.1\r\n\r\n", "GET /wait HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n",
+            "GET /wait HTTP/1.1\r\nHost: a b\r\n\r\n", "GET /wait HTTP/2.0\r\nHost: t\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+            "nonsense\r\n\r\n", "GET /wait HTTP/x\r\n\r\n", "GET /wait HTTP/1.1\r\nHost: t\r\nno colon\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: -1\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 99999999999999999999\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"})
     void refusesMalformedHttpAndCloses(String request) throws IOException {
         Wire wire = connect().send(request);
         assertThat(wire.read().text("code")).isEqualTo("invalid_request");
@@ -145,9 +85,9 @@ class HttpServerTest {
     @Test
     void mutatedAndCutOffStreamsLeaveNothingBehind() throws IOException, InterruptedException {
         HttpServer server = start(Limits.DEFAULT);
-        byte[] stream = ("POST /echo HTTP/1.1\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\nabc"
-                + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"
-                + "GET /names/%41/text?a=b HTTP/1.1\r\nAuthorization: Bearer admin\r\n\r\n").getBytes(UTF_8);
+        byte[] stream = ("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 3\r\nExpect: 100-continue\r\n\r\nabc"
+                + "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"
+                + "GET /names/%41/text?a=b HTTP/1.1\r\nHost: t\r\nAuthorization: Bearer admin\r\n\r\n").getBytes(UTF_8);
         Random random = new Random(1);
         for (int round = 0; round < 2000; round++) {
             byte[] mutated = Arrays.copyOf(stream,
@@ -161,15 +101,14 @@ class HttpServerTest {
                 assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).doesNotContain("HTTP/1.1 5");
             }
         }
-        while (registry.get("payledger.http.in.flight").gauge().value() > 0) {
-            Thread.sleep(10);
-        }
+        await(() -> inFlightBytes() == 0 && connections() == 0);
         assertThat(registry.get("payledger.http.requests").tag("status", "400").counters()).isNotEmpty();
     }
 
     @Test
     void refusesOverlongHeaders() {
         assertThat(connect().call("GET", "/wait", "", "X: " + "x".repeat(20_000)).status()).isEqualTo(413);
+        assertThat(connect().call("GET", "/wait", "", "a:\r\n".repeat(1000) + "a:").status()).isEqualTo(413);
     }
 
     @Test
@@ -179,8 +118,8 @@ class HttpServerTest {
         assertThat(wire.call("GET", "/names/%zz/text", "").status()).isEqualTo(400);
         assertThat(wire.call("GET", "/names/a/b/text", "").status()).isEqualTo(404);
         assertThat(wire.call("GET", "/names/text", "").status()).isEqualTo(404);
-        assertThat(wire.call("PUT", "/echo", "body").headers()).containsEntry("Allow", "POST");
-        assertThat(wire.send("HEAD /names/abc/text HTTP/1.1\r\n\r\n").readHead().headers())
+        assertThat(wire.call("PUT", "/echo", "body").headers()).containsEntry("Allow", "POST, OPTIONS");
+        assertThat(wire.send("HEAD /names/abc/text HTTP/1.1\r\nHost: t\r\n\r\n").readHead().headers())
                 .containsEntry("Content-Length", "3");
         assertThat(wire.send("GET /names/old/text HTTP/1.0\r\n\r\n").read().body()).isEqualTo("old");
         assertThat(wire.atEnd()).isTrue();
@@ -198,22 +137,12 @@ class HttpServerTest {
     @ParameterizedTest
     @CsvSource({"X: none, 401", "Authorization: Bearer wrong, 401", "Authorization: Bearer reader, 403"})
     void checksTheKeyBeforeTheBodyArrives(String header, int status) {
-        Wire wire = connect().send("POST /upload HTTP/1.1\r\n" + header + "\r\nContent-Length: 900\r\n\r\nx");
+        Wire wire = connect()
+                .send("POST /upload HTTP/1.1\r\nHost: t\r\n" + header + "\r\nContent-Length: 900\r\n\r\nx");
         assertThat(wire.read().status()).isEqualTo(status);
-        assertThat(registry.get("payledger.http.in.flight").gauge().value()).isZero();
+        await(() -> inFlightBytes() == 0);
         assertThat(wire.send(new byte[899]).call("POST", "/upload", "x", "Authorization: Bearer admin").status())
                 .isEqualTo(200);
-    }
-
-    @Test
-    void refusesAStrangersSlowUploadToMakeRoom() throws InterruptedException {
-        HttpServer server = start(new Limits(10, 1000, 10, LONG, LONG));
-        Wire slow = connect(server).send("POST /echo HTTP/1.1\r\nContent-Length: 900\r\n\r\n" + "x".repeat(500));
-        while (registry.get("payledger.http.in.flight").gauge().value() < 500) {
-            Thread.sleep(1);
-        }
-        assertThat(connect(server).call("POST", "/echo", "x".repeat(500)).status()).isEqualTo(200);
-        assertThat(slow.read().status()).isEqualTo(429);
     }
 
     @Test
@@ -228,66 +157,39 @@ class HttpServerTest {
     }
 
     @Test
-    void knowsAKeyThatItHasWorkedOnButNotOneThatAShardRefused() throws InterruptedException {
+    void answersACallerThatHasClosedItsHalf() throws IOException, InterruptedException {
+        Wire wire = connect().send(WAIT + "GET /names/second/text HTTP/1.1\r\nHost: t\r\n\r\n").closeOutput();
+        Request request = requests.take();
+        await(() -> !request.eventLoop().submit(request::wanted).syncUninterruptibly().getNow());
+        waiting.take().complete(text("first"));
+        assertThat(List.of(wire.read().body(), wire.read().body())).containsExactly("first", "second");
+        assertThat(wire.atEnd()).isTrue();
+    }
+
+    @Test
+    void datesEveryAnswer() {
         Wire wire = connect();
-        String request = "GET /keyed HTTP/1.1\r\nAuthorization: Bearer reader\r\nIdempotency-Key: k\r\n\r\n";
-        List<Boolean> repeats = new ArrayList<>();
-        for (boolean overloaded : List.of(true, false, false)) {
-            wire.send(request);
-            repeats.add(requests.take().repeats());
-            waiting.take().completeExceptionally(new Unavailable("not now", overloaded));
-            wire.read();
+        for (String path : List.of("/names/a/text", "/missing")) {
+            assertThat(ZonedDateTime.parse(wire.call("GET", path, "").headers().get("Date"), RFC_1123_DATE_TIME))
+                    .isCloseTo(ZonedDateTime.now(ZoneOffset.UTC), within(1, ChronoUnit.MINUTES));
         }
-        assertThat(repeats).containsExactly(false, false, true);
     }
 
     @Test
-    void refusesWorkBeyondItsBudgetUntilSomeFinishes() throws InterruptedException {
-        HttpServer server = start(new Limits(10, 2 * Limits.REQUEST_OVERHEAD_BYTES, 10, LONG, LONG));
-        Wire busy = connect(server).send(WAIT + WAIT);
-        CompletableFuture<Response> first = waiting.take();
-        CompletableFuture<Response> second = waiting.take();
-        Wire other = connect(server);
-        Wire.Answer refusal = other.call("POST", "/echo", "x");
-        assertThat(refusal.status()).isEqualTo(429);
-        assertThat(refusal.headers()).containsKey("Retry-After");
-        assertThat(refusal.json().required("retryable").asBoolean()).isTrue();
-        first.completeExceptionally(new Unavailable("no leader", false));
-        second.completeExceptionally(new Unavailable("queue full", true));
-        assertThat(List.of(busy.read().status(), busy.read().status())).containsExactly(503, 429);
-        assertThat(other.call("POST", "/echo", "x").status()).isEqualTo(200);
+    void answersOptionsWithNoKey() {
+        Wire wire = connect();
+        Wire.Answer options = wire.call("OPTIONS", "/write", "");
+        assertThat(options.status()).isEqualTo(200);
+        assertThat(options.headers()).containsEntry("Allow", "GET, HEAD, OPTIONS");
+        assertThat(wire.call("OPTIONS", "*", "").status()).isEqualTo(200);
+        assertThat(wire.call("OPTIONS", "/missing", "").status()).isEqualTo(404);
     }
 
     @Test
-    void turnsAwayConnectionsBeyondItsLimit() throws IOException {
-        HttpServer server = start(new Limits(1, 1 << 20, 10, LONG, LONG));
-        assertThat(connect(server).call("POST", "/echo", "x").status()).isEqualTo(200);
-        Wire extra = connect(server);
-        assertThat(extra.call("POST", "/echo", "x").status()).isEqualTo(429);
-        assertThat(extra.atEnd()).isTrue();
-    }
-
-    @Test
-    void closesStalledConnectionsAndFreesTheirBudget() throws IOException {
-        HttpServer server = start(new Limits(10, 1000, 10, Duration.ofMillis(200), Duration.ofMillis(400)));
-        Wire idle = connect(server);
-        Wire slow = connect(server).send("POST /echo HTTP/1.1\r\nContent-Length: 900\r\n\r\n" + "x".repeat(500));
-        assertThat(slow.atEnd()).isTrue();
-        assertThat(idle.atEnd()).isTrue();
-        assertThat(connect(server).call("POST", "/echo", "x".repeat(500)).status()).isEqualTo(200);
-    }
-
-    @Test
-    void cutsOffACallerThatLeavesTooManyAnswersUnread() throws InterruptedException {
-        HttpServer server = start(Limits.DEFAULT);
-        connect(server).send(WAIT.repeat(200));
-        Wire other = connect(server);
-        Response large = new Response(200, "text/plain", new byte[1 << 20]);
-        for (int i = 0; i < 200; i++) {
-            waiting.take().complete(large);
-            assertThat(other.call("POST", "/echo", "x").status()).isEqualTo(200);
-        }
-        assertThat(registry.get("payledger.http.connections").gauge().value()).isEqualTo(1);
+    void givesOptionsTheStatusOfAHealthCheck() throws InterruptedException {
+        Wire wire = connect().send("OPTIONS /health HTTP/1.0\r\n\r\n");
+        waiting.take().completeExceptionally(Problem.unavailable("not yet"));
+        assertThat(wire.read().status()).isEqualTo(503);
     }
 
     @Test

@@ -71,6 +71,12 @@ public final class Wire implements AutoCloseable {
         }
     }
 
+    /** Closes the half that sends, as a shell's pipe does. */
+    public Wire closeOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
     public Answer read() {
         try {
             Answer head = readHead();

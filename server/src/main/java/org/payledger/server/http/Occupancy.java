@@ -1,0 +1,89 @@
+package org.payledger.server.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * The connections of one event loop and the memory that they hold, and who gives way when either runs short. A
+ * <b>stranger</b> is a connection that has yet to show a good API key or signature.
+ */
+final class Occupancy {
+    /** Strangers keep this share of the connections, since every caller begins as one. */
+    private static final int STRANGERS_SHARE = 8;
+    private static final long QUIET_NANOS = SECONDS.toNanos(1);
+    private static final int MOST_LOOKS = 32;
+
+    private record Holder(Connection connection, double byteNanos) {}
+
+    private final long memoryBytes;
+    private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
+    private final SequencedSet<Connection> known = new LinkedHashSet<>();
+    private long heldBytes;
+
+    Occupancy(long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+    }
+
+    void add(Connection stranger) {
+        strangers.add(stranger);
+    }
+
+    void recognize(Connection connection) {
+        if (strangers.remove(connection)) known.add(connection);
+    }
+
+    void remove(Connection connection) {
+        if (!strangers.remove(connection)) known.remove(connection);
+    }
+
+    /** A copy, which stays as it is when connections close. */
+    List<Connection> all() {
+        List<Connection> all = new ArrayList<>(strangers);
+        all.addAll(known);
+        return all;
+    }
+
+    /** Closes the oldest stranger if they have more than their share, or else a quiet connection. False if neither. */
+    boolean closeOne(long nowNanos) {
+        if (strangers.size() > known.size() / STRANGERS_SHARE) {
+            strangers.removeFirst().close();
+            return true;
+        }
+        for (int looks = Math.min(MOST_LOOKS, known.size()); looks > 0; looks--) {
+            Connection next = known.removeFirst();
+            if (next.quietNanos(nowNanos) > QUIET_NANOS) {
+                next.close();
+                return true;
+            }
+            known.add(next);
+        }
+        return false;
+    }
+
+    /** May be stale when read from another thread. */
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    /** Counts a change in what a connection holds, and returns whether {@link #freeMemory} is due. */
+    boolean hold(long bytes) {
+        heldBytes += bytes;
+        return heldBytes > memoryBytes;
+    }
+
+    /** Takes memory from those that have held the most for the longest. It frees a quarter, so that it seldom sorts. */
+    void freeMemory(long nowNanos) {
+        List<Holder> holders = all().stream().map(connection -> new Holder(connection, connection.byteNanos(nowNanos)))
+                .filter(holder -> holder.byteNanos > 0)
+                .sorted(Comparator.comparingDouble(Holder::byteNanos).reversed()).toList();
+        for (Holder holder : holders) {
+            if (heldBytes <= memoryBytes - memoryBytes / 4) return;
+            holder.connection.giveWay();
+        }
+    }
+}
