@@ -3,15 +3,19 @@ package org.payledger.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.payledger.client.model.Problem;
 import tools.jackson.databind.JsonNode;
 
@@ -23,11 +27,15 @@ final class Batcher {
     private static final int MAX_ITEMS = 1_000;
     private static final int MAX_BYTES = 256 * 1024;
 
-    private record Item(byte[] json, Call<?> call, boolean alone) {}
+    private record Item(byte[] json, Call<?> call, Runnable whenResent, boolean alone) {}
+
+    /** The items, and the nodes that have rejected any of them. */
+    private record Batch(List<Item> items, Set<URI> avoided) {}
 
     private final Transport transport;
     private final String path;
     private final byte[] opening;
+    private final String resultField;
     private final Function<byte[], Map<String, String>> credentials;
     private final int maxPending;
     private final AtomicInteger pending = new AtomicInteger();
@@ -38,19 +46,22 @@ final class Batcher {
      * Makes a batcher for one endpoint.
      *
      * @param field the name of the array of items in a batch
+     * @param resultField a field that the result of every successful item has
      * @param credentials gives the headers that authenticate a body
      */
-    Batcher(Transport transport, String path, String field, Function<byte[], Map<String, String>> credentials,
+    Batcher(Transport transport, String path, String field, String resultField, Function<byte[], Map<String, String>> credentials,
             int connections, int maxPending) {
         this.transport = transport;
         this.path = path;
         this.opening = ("{\"" + field + "\":[").getBytes(UTF_8);
+        this.resultField = resultField;
         this.credentials = credentials;
         this.freeConnections = connections;
         this.maxPending = maxPending;
     }
 
-    <T> CompletableFuture<Outcome<T>> submit(Object request, Duration timeout, Function<JsonNode, T> parser) {
+    <T> CompletableFuture<Outcome<T>> submit(Object request, Duration timeout, Function<JsonNode, T> parser,
+            Runnable whenResent) {
         byte[] json = Json.MAPPER.writeValueAsBytes(request);
         if (pending.incrementAndGet() > maxPending) {
             pending.decrementAndGet();
@@ -62,7 +73,7 @@ final class Batcher {
         CompletableFuture<Outcome<T>> outcome = call.outcome()
                 .whenComplete((result, failure) -> pending.decrementAndGet()).copy();
         outcome.whenComplete((result, failure) -> call.outcome().cancel(false));
-        enqueue(new Item(json, call, false));
+        enqueue(new Item(json, call, whenResent, false));
         return outcome;
     }
 
@@ -76,67 +87,77 @@ final class Batcher {
     }
 
     private void sendWaiting() {
-        for (List<Item> batch = take(); !batch.isEmpty(); batch = take())
+        for (Batch batch = take(); !batch.items().isEmpty(); batch = take())
             send(batch);
     }
 
-    /** Takes the next batch and a connection for it, or nothing. */
-    private synchronized List<Item> take() {
-        if (freeConnections == 0) return List.of();
-        List<Item> batch = new ArrayList<>();
+    /** Takes the next batch and a connection for it, or an empty batch. */
+    private synchronized Batch take() {
+        var batch = new Batch(new ArrayList<>(), new HashSet<>());
+        if (freeConnections == 0) return batch;
+        List<Item> items = batch.items();
         int bytes = 0;
-        for (Item item = waiting.peek(); item != null && batch.size() < MAX_ITEMS; item = waiting.peek()) {
-            if (!batch.isEmpty() && (item.alone() || bytes + item.json().length > MAX_BYTES)) break;
+        for (Item item = waiting.peek(); item != null && items.size() < MAX_ITEMS; item = waiting.peek()) {
+            if (!items.isEmpty() && (item.alone() || bytes + item.json().length > MAX_BYTES || leavesNoNode(batch, item)))
+                break;
             waiting.remove();
             if (item.call().outcome().isDone()) continue;
-            batch.add(item);
+            items.add(item);
+            batch.avoided().addAll(item.call().rejectedBy());
             bytes += item.json().length;
             if (item.alone()) break;
         }
-        if (!batch.isEmpty()) freeConnections--;
+        if (!items.isEmpty()) freeConnections--;
         return batch;
     }
 
-    private void send(List<Item> batch) {
+    private boolean leavesNoNode(Batch batch, Item item) {
+        Set<URI> more = item.call().rejectedBy();
+        return !more.isEmpty()
+                && Stream.concat(batch.avoided().stream(), more.stream()).distinct().count() == transport.nodes().count();
+    }
+
+    private void send(Batch batch) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         out.writeBytes(opening);
         int failedAttempts = 0;
-        for (Item item : batch) {
+        for (Item item : batch.items()) {
             if (out.size() > opening.length) out.write(',');
             out.writeBytes(item.json());
-            failedAttempts = Math.max(failedAttempts, item.call().failedAttempts());
+            failedAttempts = Math.max(failedAttempts, item.call().unsettledAttempts());
         }
         out.writeBytes("]}".getBytes(UTF_8));
         byte[] body = out.toByteArray();
-        transport.attempt("POST", path, credentials.apply(body), body, failedAttempts, true).thenAccept(reply -> {
+        Request request = Request.of("POST", path, credentials.apply(body), body,
+                answer -> answer.path("results").size() == batch.items().size(), true);
+        transport.attempt(request, failedAttempts, batch.avoided()).thenAccept(reply -> {
             synchronized (this) {
                 freeConnections++;
             }
             sendWaiting();
-            settle(batch, reply);
+            settle(batch.items(), reply);
         });
     }
 
     private void settle(List<Item> batch, Reply whole) {
-        // One item can spoil a whole batch, and must not get the others refused.
-        boolean split = whole.refused() && !whole.rejectsCredentials() && batch.size() > 1;
+        // One item can spoil a whole batch, and must not get the others rejected.
+        boolean split = (whole.status() == 400 || whole.status() == 413) && batch.size() > 1;
         for (int i = 0; i < batch.size(); i++) {
             Item item = batch.get(i);
+            Reply reply = whole.succeeded() ? part(whole, i) : whole;
+            if (whole.copied() || item.call().unsettledAttempts() > 0) item.whenResent().run();
             if (split) {
-                enqueue(new Item(item.json(), item.call(), true));
+                enqueue(new Item(item.json(), item.call(), item.whenResent(), true));
             } else {
-                item.call().settle(whole.succeeded() ? part(whole, i, batch.size()) : whole, () -> enqueue(item));
+                // Whatever is said of a batch as a whole is recorded under none of its keys.
+                item.call().settle(reply, whole.succeeded() && reply.recorded(), () -> enqueue(item));
             }
         }
     }
 
-    private static Reply part(Reply whole, int index, int count) {
-        JsonNode results = whole.body().path("results");
-        JsonNode result = results.path(index);
-        if (results.size() != count || !result.path("status").isInt()) {
-            return Reply.none("unreadable_answer", "the answer does not hold one result for each request");
-        }
-        return new Reply(result.path("status").intValue(), result.path("body"),
-                result.path("replayed").booleanValue(false), Duration.ZERO);
+    private Reply part(Reply whole, int index) {
+        JsonNode result = whole.body().path("results").path(index);
+        return Reply.of(whole.node(), result.path("status").intValue(0), result.path("body"),
+                result.path("replayed").booleanValue(false), body -> body.path(resultField).isString());
     }
 }

@@ -77,12 +77,12 @@ public final class ClientBuilder {
     public LedgerClient build() {
         Transport transport = new Transport(urls, tls, attemptTimeout);
         Map<String, String> bearer = Map.of("Authorization", "Bearer " + apiKey);
-        Batcher writes = new Batcher(transport, "/v1/batch", "requests", body -> bearer, connections, maxPending);
+        Batcher writes = new Batcher(transport, "/v1/batch", "requests", "id", body -> bearer, connections, maxPending);
         return new LedgerClient(transport, bearer, writes, signer == null ? null : signed(transport, signer), timeout);
     }
 
     private Batcher signed(Transport transport, WebhookSigner with) {
-        return new Batcher(transport, "/v1/notifications/batch", "notifications",
+        return new Batcher(transport, "/v1/notifications/batch", "notifications", "status",
                 body -> with.headers("msg_" + UUID.randomUUID(), Instant.now().getEpochSecond(), body), connections,
                 maxPending);
     }

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ import tools.jackson.databind.JsonNode;
 public final class LedgerClient {
     private static final int PAGE_SIZE = 1_000;
     private static final int API_KEY_BYTES = 24;
+    private static final Runnable NOTHING = () -> {};
 
     private record Write(String path, @Nullable String key, Object body) {}
 
@@ -85,7 +87,16 @@ public final class LedgerClient {
 
     /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account) {
-        return writes.submit(new Write("/v1/accounts", null, account), timeout, as(Account.class));
+        return createAccount(account, NOTHING);
+    }
+
+    /**
+     * Creates an account, and tells a caller that counts new accounts when {@code replayed} may be this client's doing.
+     *
+     * @param whenResent runs before the outcome is known, if the request was sent more than once
+     */
+    public CompletableFuture<Outcome<Account>> createAccount(NewAccount account, Runnable whenResent) {
+        return writes.submit(new Write("/v1/accounts", null, account), timeout, as(Account.class), whenResent);
     }
 
     public CompletableFuture<Outcome<Payment>> pay(String key, NewPayment payment) {
@@ -123,7 +134,7 @@ public final class LedgerClient {
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
     public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
         if (notifications == null) throw new IllegalStateException("build the client with a webhook secret");
-        return notifications.submit(notification, timeout, as(Receipt.class));
+        return notifications.submit(notification, timeout, as(Receipt.class), NOTHING);
     }
 
     public Optional<Account> account(String id) {
@@ -136,7 +147,7 @@ public final class LedgerClient {
     }
 
     public List<SubAccount> subAccounts(String account) {
-        return page(read(Query.of("/v1/accounts/%s/sub_accounts", account)), SubAccount.class).data();
+        return all(Query.of("/v1/accounts/%s/sub_accounts", account), SubAccount.class);
     }
 
     /** The entries after {@code from}, up to and including {@code to}. Null means the beginning, and now. */
@@ -162,7 +173,7 @@ public final class LedgerClient {
 
     /** Every transaction of a payment, oldest first. */
     public List<Transaction> timeline(String payment) {
-        return page(read(Query.of("/v1/payments/%s/timeline", payment)), Transaction.class).data();
+        return all(Query.of("/v1/payments/%s/timeline", payment), Transaction.class);
     }
 
     public Pages<Payment> paymentsTo(String merchant, @Nullable Instant from, @Nullable Instant to) {
@@ -189,7 +200,7 @@ public final class LedgerClient {
 
     /** Takes a snapshot that holds everything acknowledged so far. */
     public Snapshot snapshot() {
-        return as(Snapshot.class).apply(call("POST", "/v1/snapshots", new byte[0]));
+        return as(Snapshot.class).apply(call("POST", "/v1/snapshots", new byte[0], "as_of", "totals"));
     }
 
     /** Every account's balance at a past time. */
@@ -205,7 +216,7 @@ public final class LedgerClient {
 
     /** The number of partitions of the feed. It grows when shards are added, and may lag a {@link #snapshot}'s. */
     public int partitions() {
-        return get("/v1/feed").required("partitions").intValue();
+        return get("/v1/feed", "partitions").required("partitions").intValue();
     }
 
     /** The transactions of a partition after a cursor (null for the beginning); empty if there are none yet. */
@@ -227,11 +238,11 @@ public final class LedgerClient {
     }
 
     public void closeException(String id, String note) {
-        post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note));
+        post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note), "id", "note");
     }
 
     public List<ApiKey> apiKeys() {
-        return page(get("/v1/api_keys"), ApiKey.class).data();
+        return all(Query.of("/v1/api_keys"), ApiKey.class);
     }
 
     /** Creates a key. Its secret is drawn here, so that a retry makes no second one. */
@@ -239,35 +250,39 @@ public final class LedgerClient {
         byte[] secret = new byte[API_KEY_BYTES];
         new SecureRandom().nextBytes(secret);
         return as(ApiKey.class).apply(post("/v1/api_keys",
-                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret))));
+                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret)), "id", "secret"));
     }
 
     public void revokeApiKey(String id) {
-        delete(Query.of("/v1/api_keys/%s", id).text());
+        delete(Query.of("/v1/api_keys/%s", id).text(), "id", "role");
     }
 
-    /** Reads any path, such as {@code /v1/status}. */
-    public JsonNode get(String path) {
-        return call("GET", path, new byte[0]);
+    /**
+     * Reads any path, such as {@code /v1/status}.
+     *
+     * @param fields some that the ledger's answer has. An answer without them is a gateway's, and counts as none.
+     */
+    public JsonNode get(String path, String... fields) {
+        return call("GET", path, new byte[0], fields);
     }
 
-    /** Posts to an administrative path. It carries no key, and a retry may repeat it. */
-    public JsonNode post(String path, Object body) {
-        return call("POST", path, Json.MAPPER.writeValueAsBytes(body));
+    /** Posts to an administrative path. It carries no key, and a retry may repeat it. See {@link #get} for the fields. */
+    public JsonNode post(String path, Object body, String... fields) {
+        return call("POST", path, Json.MAPPER.writeValueAsBytes(body), fields);
     }
 
-    /** Deletes at an administrative path. */
-    public JsonNode delete(String path) {
-        return call("DELETE", path, new byte[0]);
+    /** Deletes at an administrative path. See {@link #get} for the fields. */
+    public JsonNode delete(String path, String... fields) {
+        return call("DELETE", path, new byte[0], fields);
     }
 
     private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Class<T> type) {
-        return writes.submit(new Write(path.text(), requireNonNull(key, "key"), body), timeout, as(type));
+        return writes.submit(new Write(path.text(), requireNonNull(key, "key"), body), timeout, as(type), NOTHING);
     }
 
     private <T> Optional<T> find(Query query, String notFound, Class<T> type) {
         try {
-            return Optional.of(as(type).apply(read(query)));
+            return Optional.of(as(type).apply(get(query.text(), "id")));
         } catch (LedgerException e) {
             if (e.problem().code().equals(notFound)) return Optional.empty();
             throw e;
@@ -278,20 +293,29 @@ public final class LedgerClient {
         return new Pages<>(cursor -> page(readPage(query, cursor), row));
     }
 
+    /** A list that is short as a rule, and so is asked for without a page size. */
+    private <T> List<T> all(Query query, Class<T> row) {
+        return new Pages<>(cursor -> page(get(query.with("cursor", cursor).text(), "data"), row)).stream().toList();
+    }
+
     private JsonNode readPage(Query query, @Nullable String cursor) {
-        return read(query.with("limit", PAGE_SIZE).with("cursor", cursor));
+        return get(query.with("limit", PAGE_SIZE).with("cursor", cursor).text(), "data", "next_cursor");
     }
 
-    private JsonNode read(Query query) {
-        return get(query.text());
-    }
-
-    private JsonNode call(String method, String path, byte[] body) {
+    private JsonNode call(String method, String path, byte[] body, String... fields) {
         if (!path.startsWith("/") || path.startsWith("//")) throw new IllegalArgumentException("not a path: " + path);
         Call<JsonNode> call = new Call<>(transport, timeout, answer -> answer);
-        attempt(call, method, path, body);
+        attempt(call, Request.of(method, path, bearer, body,
+                answer -> answer.isObject() && !answer.isEmpty() && Arrays.stream(fields).allMatch(answer::has),
+                method.equals("GET")));
         try {
-            return call.outcome().get().orThrow();
+            Outcome<JsonNode> outcome = call.outcome().get();
+            // With no key, there is no earlier call to allow for: a rejection is final unless an attempt was lost.
+            if (outcome instanceof Outcome.Unknown<JsonNode> unknown && unknown.lastProblem().isRejection()
+                    && (method.equals("GET") || call.unsettledAttempts() == 0)) {
+                throw new LedgerException(unknown.lastProblem(), false);
+            }
+            return outcome.orThrow();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             call.giveUp(new Problem(0, "interrupted", ""));
@@ -301,9 +325,9 @@ public final class LedgerClient {
         }
     }
 
-    private void attempt(Call<JsonNode> call, String method, String path, byte[] body) {
-        transport.attempt(method, path, bearer, body, call.failedAttempts(), method.equals("GET"))
-                .thenAccept(reply -> call.settle(reply, () -> attempt(call, method, path, body)));
+    private void attempt(Call<JsonNode> call, Request request) {
+        transport.attempt(request, call.unsettledAttempts(), call.rejectedBy())
+                .thenAccept(reply -> call.settle(reply, reply.rejectedByLedger(), () -> attempt(call, request)));
     }
 
     private static <T> Page<T> page(JsonNode json, Class<T> row) {

@@ -2,7 +2,7 @@ package org.payledger.client;
 
 import org.payledger.client.model.Problem;
 
-/** A request that was refused, or that got no answer before its deadline. */
+/** A request that was refused, or whose outcome is unknown. */
 public final class LedgerException extends RuntimeException {
     private final Problem problem;
     private final boolean retryable;
@@ -17,7 +17,7 @@ public final class LedgerException extends RuntimeException {
         return problem;
     }
 
-    /** Whether the outcome is unknown, so that the same request should be sent again. */
+    /** Whether the outcome is unknown, so that a write may have been applied and must keep its key. */
     public boolean retryable() {
         return retryable;
     }

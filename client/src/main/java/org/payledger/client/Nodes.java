@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -16,12 +17,15 @@ import java.util.concurrent.TimeUnit;
  * ties up only its share of the connections, and no caller's request is spent on finding out whether it is back.
  *
  * <p>A node is <em>silent</em> if it has had attempts for a while and answered none of them. One that is merely
- * overloaded goes on answering, so it is not silent.
+ * overloaded goes on answering, so it is not silent. A node <em>rests</em> for as long as its {@code Retry-After} says.
  */
 final class Nodes {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long UNWELL = 1L << Integer.SIZE;
+    private static final long RESTING = 2 * UNWELL;
+    private static final long AVOIDED = 4 * UNWELL;
+    private static final int MOST_REJECTIONS = 3;
     /** A new JVM spends long on its first connection, which says nothing of the node. */
     private static final int COLD_FACTOR = 4;
 
@@ -29,6 +33,7 @@ final class Nodes {
         int attempts;
         boolean failed;
         long probeAfterNanos;
+        long restUntilNanos = System.nanoTime();
         /** When it last answered, or was given an attempt while it had none. */
         long quietSinceNanos;
     }
@@ -45,29 +50,56 @@ final class Nodes {
             if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
                 throw new IllegalArgumentException(url + " is not a URL like https://host:7400");
             }
+            if (url.getRawQuery() != null || url.getRawFragment() != null) {
+                throw new IllegalArgumentException("the URL of " + url.getHost() + " must have no query or fragment");
+            }
             states.put(url, new State());
         }
-        this.urls = List.copyOf(urls);
+        this.urls = urls.stream().distinct().toList();
         silenceNanos = silence.toNanos();
-        next = ThreadLocalRandom.current().nextInt(urls.size());
+        next = ThreadLocalRandom.current().nextInt(this.urls.size());
     }
 
     /** Begins an attempt, which {@link #end} must end. Equal nodes take turns, as all do once all have failed. */
-    synchronized URI begin() {
-        return begin(best());
+    synchronized URI begin(Set<URI> avoided) {
+        return begin(best(avoided));
     }
 
     /** Begins an attempt on another node, if this one is silent and another seems well. */
-    synchronized Optional<URI> beginInsteadOf(URI url) {
-        int best = best();
-        return isSilent(state(url)) && load(best) < UNWELL ? Optional.of(begin(best)) : Optional.empty();
+    synchronized Optional<URI> beginInsteadOf(URI url, Set<URI> avoided) {
+        int best = best(avoided);
+        return isSilent(state(url)) && load(best, avoided) < UNWELL ? Optional.of(begin(best)) : Optional.empty();
     }
 
-    private int best() {
+    int count() {
+        return urls.size();
+    }
+
+    /**
+     * Whether enough nodes have rejected a request. One is not enough, as its URL may lead to another cluster. Two are
+     * if no other seems well, so that a node that is down does not make every bad request wait for its deadline.
+     */
+    synchronized boolean suffice(Set<URI> rejecting) {
+        return rejecting.size() >= Math.min(MOST_REJECTIONS, urls.size())
+                || (rejecting.size() > 1 && load(best(rejecting), rejecting) >= UNWELL);
+    }
+
+    /** How long it is until one of the other nodes may be asked. */
+    synchronized Duration shortestRest(Set<URI> avoided) {
+        long now = System.nanoTime();
+        long shortest = Long.MAX_VALUE;
+        for (int i = 0; i < urls.size() && shortest > 0; i++) {
+            URI url = urls.get(i);
+            if (!avoided.contains(url)) shortest = Math.min(shortest, state(url).restUntilNanos - now);
+        }
+        return Duration.ofNanos(Math.max(0, shortest));
+    }
+
+    private int best(Set<URI> avoided) {
         int best = next;
-        for (int i = 1; i < urls.size() && load(best) > 0; i++) {
+        for (int i = 1; i < urls.size() && load(best, avoided) > 0; i++) {
             int other = (next + i) % urls.size();
-            if (load(other) < load(best)) best = other;
+            if (load(other, avoided) < load(best, avoided)) best = other;
         }
         return best;
     }
@@ -79,10 +111,11 @@ final class Nodes {
         return urls.get(index);
     }
 
-    synchronized void end(URI url, Reply reply) {
-        State state = state(url);
+    synchronized void end(Reply reply, Duration retryAfter) {
+        State state = state(reply.node());
         state.attempts--;
-        state.failed = !reply.succeeded() && !reply.refused();
+        state.failed = !reply.succeeded() && (!reply.rejected() || reply.status() == 401);
+        if (!retryAfter.isZero()) state.restUntilNanos = System.nanoTime() + retryAfter.toNanos();
         if (reply.answered()) state.quietSinceNanos = System.nanoTime();
         warm |= reply.answered();
         state.probeAfterNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
@@ -93,7 +126,7 @@ final class Nodes {
         long now = System.nanoTime();
         for (URI url : urls) {
             State state = state(url);
-            if (state.failed && state.attempts == 0 && now - state.probeAfterNanos > 0) {
+            if (state.failed && state.attempts == 0 && now - state.probeAfterNanos > 0 && !isResting(state)) {
                 state.attempts++;
                 return Optional.of(url);
             }
@@ -101,9 +134,14 @@ final class Nodes {
         return Optional.empty();
     }
 
-    private long load(int index) {
+    private long load(int index, Set<URI> avoided) {
         State state = state(urls.get(index));
-        return state.attempts + (state.failed || isSilent(state) ? UNWELL : 0);
+        return state.attempts + (state.failed || isSilent(state) ? UNWELL : 0) + (isResting(state) ? RESTING : 0)
+                + (avoided.contains(urls.get(index)) ? AVOIDED : 0);
+    }
+
+    private static boolean isResting(State state) {
+        return state.restUntilNanos - System.nanoTime() > 0;
     }
 
     private boolean isSilent(State state) {

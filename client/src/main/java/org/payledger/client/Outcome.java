@@ -2,7 +2,7 @@ package org.payledger.client;
 
 import org.payledger.client.model.Problem;
 
-/** What became of a write. Only {@link Refused} means that no money moved. */
+/** What became of a write. Only {@link Refused} means that no money moved, and only it allows a new key. */
 public sealed interface Outcome<T> {
     /**
      * The write is durable, and was applied exactly once.
@@ -11,10 +11,15 @@ public sealed interface Outcome<T> {
      */
     record Applied<T>(T value, boolean replayed) implements Outcome<T> {}
 
-    /** This request was not applied, and sending it again would not change that. */
+    /** The ledger has recorded a refusal under the key, so the key has moved nothing and never will. */
     record Refused<T>(Problem problem) implements Outcome<T> {}
 
-    /** No answer came in time. The write may have been applied, or may yet be: send it again with the same key. */
+    /**
+     * There is no verdict for the key, so it may have paid, or may yet pay. Send the write again with the same key.
+     *
+     * @param lastProblem if it {@linkplain Problem#isRejection is a rejection}, such as a revoked API key, mend that
+     *        first. It tells of the last attempts only, and an earlier one may have gone through.
+     */
     record Unknown<T>(Problem lastProblem) implements Outcome<T> {}
 
     /** Returns the applied value, or throws a {@link LedgerException} that tells refused from unknown. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,7 +27,8 @@ import tools.jackson.core.JacksonException;
 
 /** Makes single attempts over HTTP, and owns the client's threads. They are daemons, and end when idle. */
 final class Transport {
-    private static final URI HEALTH = URI.create("/health");
+    private static final Request HEALTH = Request.of("GET", "/health", Map.of(), new byte[0], body -> true, false);
+    private static final Pattern LAST_SLASHES = Pattern.compile("/+$");
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,4}");
 
     private static final Duration LEAST_SILENCE = Duration.ofMillis(250);
@@ -51,6 +53,10 @@ final class Transport {
         timer.allowCoreThreadTimeOut(true);
     }
 
+    Nodes nodes() {
+        return nodes;
+    }
+
     /** Runs a task later. Not on the timer's thread, since a task may run a caller's callbacks. */
     Future<?> after(Duration delay, Runnable task) {
         return timer.schedule(() -> workers.execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
@@ -60,44 +66,45 @@ final class Transport {
      * Sends a request to one node. The future always completes normally. A request that has failed before gets
      * longer, so that one which is merely slow can finish.
      *
-     * @param repeatable whether to send it to a second node too, if the first falls silent
+     * @param avoided the nodes that have rejected it
      */
-    CompletableFuture<Reply> attempt(String method, String path, Map<String, String> headers, byte[] body,
-            int failedAttempts, boolean repeatable) {
-        URI target = URI.create(path);
-        HttpRequest.Builder request = HttpRequest.newBuilder()
-                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-        if (body.length > 0) request.header("Content-Type", "application/json");
-        headers.forEach(request::header);
-        Function<URI, CompletableFuture<Reply>> sender = node -> send(node, target, request.copy(), failedAttempts);
-        URI node = nodes.begin();
-        CompletableFuture<Reply> reply = repeatable ? new Race(node, sender).start() : sender.apply(node);
-        nodes.beginProbe().ifPresent(failed -> send(failed, HEALTH, HttpRequest.newBuilder(), 0));
+    CompletableFuture<Reply> attempt(Request request, int failedAttempts, Set<URI> avoided) {
+        String path = URI.create(request.path()).toString();
+        Function<URI, CompletableFuture<Reply>> sender = node -> send(node, path, request, failedAttempts);
+        URI node = nodes.begin(avoided);
+        CompletableFuture<Reply> reply = request.repeatable()
+                ? new Race(node, avoided, sender).start()
+                : sender.apply(node);
+        nodes.beginProbe().ifPresent(failed -> send(failed, HEALTH.path(), HEALTH, 0));
         return reply;
     }
 
-    private CompletableFuture<Reply> send(URI node, URI target, HttpRequest.Builder request, int failedAttempts) {
-        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.uri(node.resolve(target)).build(),
+    private CompletableFuture<Reply> send(URI node, String path, Request request, int failedAttempts) {
+        // Resolving the path against the URL would drop the URL's own path, by which a gateway may pick the cluster.
+        URI target = URI.create(LAST_SLASHES.matcher(node.toString()).replaceFirst("") + path);
+        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.http().copy().uri(target).build(),
                 HttpResponse.BodyHandlers.ofByteArray());
         // HttpRequest's own timeout ends with the headers, and a node can stall after them.
         Future<?> timeout = after(attemptTimeout.multipliedBy(1L << Math.min(failedAttempts, 2)),
                 () -> response.cancel(true));
         return response.handleAsync((answer, failure) -> {
             timeout.cancel(false);
-            Reply reply = failure == null ? read(node, answer) : noAnswer(node, failure);
-            nodes.end(node, reply);
+            Reply reply = failure == null ? read(node, request, answer) : noAnswer(node, failure);
+            nodes.end(reply, failure == null ? retryAfter(answer) : Duration.ZERO);
             return reply;
         }, workers);
     }
 
-    private static Reply read(URI node, HttpResponse<byte[]> answer) {
+    private static Duration retryAfter(HttpResponse<?> answer) {
+        return Duration.ofSeconds(answer.headers().firstValue("Retry-After").filter(SECONDS.asMatchPredicate())
+                .map(Long::parseLong).orElse(0L));
+    }
+
+    private static Reply read(URI node, Request request, HttpResponse<byte[]> answer) {
         try {
-            long pause = answer.headers().firstValue("Retry-After").filter(SECONDS.asMatchPredicate())
-                    .map(Long::parseLong).orElse(0L);
-            return new Reply(answer.statusCode(), Json.MAPPER.readTree(answer.body()), false,
-                    Duration.ofSeconds(pause));
+            return Reply.of(node, answer.statusCode(), Json.MAPPER.readTree(answer.body()), false, request.isAnswer());
         } catch (JacksonException e) {
-            return Reply.none("unreadable_answer", node + " answered " + answer.statusCode() + " without JSON");
+            return Reply.foreign(node, answer.statusCode());
         }
     }
 
@@ -106,24 +113,26 @@ final class Transport {
                 ? failure.getCause()
                 : failure;
         if (cause instanceof SSLHandshakeException) {
-            return Reply.none("tls_failed", node + ": " + cause.getMessage() + "; is the cluster's CA trusted?");
+            return Reply.none(node, "tls_failed", node + ": " + cause.getMessage() + "; is the cluster's CA trusted?");
         }
-        if (cause instanceof ConnectException) return Reply.none("unreachable", "cannot connect to " + node);
-        if (cause instanceof CancellationException) return Reply.none("timeout", node + " did not answer in time");
-        return Reply.none("unreachable", node + ": " + cause);
+        if (cause instanceof ConnectException) return Reply.none(node, "unreachable", "cannot connect to " + node);
+        if (cause instanceof CancellationException) return Reply.none(node, "timeout", node + " did not answer in time");
+        return Reply.none(node, "unreachable", node + ": " + cause);
     }
 
     /** One attempt, and a copy of it if its node falls silent. The first answer wins, and the other runs its course. */
     private final class Race {
         private final URI first;
+        private final Set<URI> avoided;
         private final Function<URI, CompletableFuture<Reply>> sender;
         private final CompletableFuture<Reply> result = new CompletableFuture<>();
         private @Nullable Future<?> watch;
         private int sent = 1;
         private int ended;
 
-        Race(URI first, Function<URI, CompletableFuture<Reply>> sender) {
+        Race(URI first, Set<URI> avoided, Function<URI, CompletableFuture<Reply>> sender) {
             this.first = first;
+            this.avoided = avoided;
             this.sender = sender;
         }
 
@@ -139,7 +148,7 @@ final class Transport {
             URI second;
             synchronized (this) {
                 if (ended > 0) return;
-                second = nodes.beginInsteadOf(first).orElse(null);
+                second = nodes.beginInsteadOf(first, avoided).orElse(null);
                 if (second == null) {
                     watch = after(SILENCE_POLL, this::copyIfSilent);
                     return;
@@ -156,10 +165,7 @@ final class Transport {
                 if (++ended < sent && !reply.answered()) return;
                 copied = sent > 1;
             }
-            // The other copy may have gone through before the key was revoked, so this is no refusal.
-            result.complete(copied && reply.rejectsCredentials()
-                    ? Reply.none(reply.problem().code(), reply.problem().detail())
-                    : reply);
+            result.complete(copied ? reply.asCopied() : reply);
         }
     }
 

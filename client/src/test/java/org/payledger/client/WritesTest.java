@@ -74,24 +74,13 @@ class WritesTest {
     }
 
     @Test
-    void badCredentialsRefuseOnlyIfNoEarlierAttemptCouldHaveBeenApplied() throws IOException {
-        AtomicInteger attempts = new AtomicInteger();
-        try (FakeNode node = new FakeNode((asked, exchange) -> {
-            if (attempts.incrementAndGet() > 1) send(exchange, 401, problem(401, "unauthorized"));
-        })) {
-            LedgerClient client = client(node).build();
-            assertThat(client.transfer("cut off", TRANSFER).join()).isInstanceOf(Outcome.Unknown.class);
-            assertThat(client.transfer("fresh", TRANSFER).join()).isInstanceOf(Outcome.Refused.class);
-        }
-    }
-
-    @Test
     void aNodeThatIsDownDoesNotHideTheReasonThatAnotherGave() {
-        var reason = new Reply(503, Json.MAPPER.readTree(problem(503, "unavailable")), false, Duration.ZERO);
-        var transport = new Transport(List.of(URI.create("http://localhost")), null, Duration.ofSeconds(1));
-        var call = new Call<>(transport, Duration.ofSeconds(1), body -> body);
-        call.settle(reason, () -> {});
-        call.settle(Reply.none("unreachable", "cannot connect"), () -> {});
+        URI node = URI.create("http://localhost");
+        var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false);
+        var call = new Call<>(new Transport(List.of(node), null, Duration.ofSeconds(1)), Duration.ofSeconds(1),
+                body -> body);
+        call.settle(reason, false, () -> {});
+        call.settle(Reply.none(node, "unreachable", "cannot connect"), false, () -> {});
         assertThat(call.outcome().join()).isEqualTo(new Outcome.Unknown<>(reason.problem()));
     }
 
@@ -193,7 +182,7 @@ class WritesTest {
     }
 
     @Test
-    void anItemThatSpoilsItsBatchIsRefusedAlone() throws IOException {
+    void anItemThatSpoilsItsBatchIsRejectedAlone() throws IOException {
         CountDownLatch open = new CountDownLatch(1);
         try (FakeNode node = new FakeNode((asked, exchange) -> {
             open.await();
@@ -205,7 +194,7 @@ class WritesTest {
             var outcomes = Stream.of("first", "a", "bad", "b").map(key -> client.transfer(key, TRANSFER)).toList();
             open.countDown();
             assertThat(outcomes).extracting(outcome -> outcome.join().getClass().getSimpleName())
-                    .containsExactly("Applied", "Applied", "Refused", "Applied");
+                    .containsExactly("Applied", "Applied", "Unknown", "Applied");
         }
     }
 
