@@ -49,7 +49,8 @@ final class Batcher {
      * @param resultField a field that the result of every successful item has
      * @param credentials gives the headers that authenticate a body
      */
-    Batcher(Transport transport, String path, String field, String resultField, Function<byte[], Map<String, String>> credentials,
+    Batcher(Transport transport, String path, String field, String resultField,
+            Function<byte[], Map<String, String>> credentials,
             int connections, int maxPending) {
         this.transport = transport;
         this.path = path;
@@ -98,7 +99,8 @@ final class Batcher {
         List<Item> items = batch.items();
         int bytes = 0;
         for (Item item = waiting.peek(); item != null && items.size() < MAX_ITEMS; item = waiting.peek()) {
-            if (!items.isEmpty() && (item.alone() || bytes + item.json().length > MAX_BYTES || leavesNoNode(batch, item)))
+            if (!items.isEmpty()
+                    && (item.alone() || bytes + item.json().length > MAX_BYTES || leavesNoNode(batch, item)))
                 break;
             waiting.remove();
             if (item.call().outcome().isDone()) continue;
@@ -114,7 +116,8 @@ final class Batcher {
     private boolean leavesNoNode(Batch batch, Item item) {
         Set<URI> more = item.call().rejectedBy();
         return !more.isEmpty()
-                && Stream.concat(batch.avoided().stream(), more.stream()).distinct().count() == transport.nodes().count();
+                && Stream.concat(batch.avoided().stream(), more.stream()).distinct().count() == transport.nodes()
+                        .count();
     }
 
     private void send(Batch batch) {

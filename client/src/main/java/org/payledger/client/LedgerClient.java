@@ -54,7 +54,6 @@ import tools.jackson.databind.JsonNode;
 public final class LedgerClient {
     private static final int PAGE_SIZE = 1_000;
     private static final int API_KEY_BYTES = 24;
-    private static final Runnable NOTHING = () -> {};
 
     private record Write(String path, @Nullable String key, Object body) {}
 
@@ -87,7 +86,7 @@ public final class LedgerClient {
 
     /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account) {
-        return createAccount(account, NOTHING);
+        return createAccount(account, () -> {});
     }
 
     /**
@@ -134,7 +133,7 @@ public final class LedgerClient {
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
     public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
         if (notifications == null) throw new IllegalStateException("build the client with a webhook secret");
-        return notifications.submit(notification, timeout, as(Receipt.class), NOTHING);
+        return notifications.submit(notification, timeout, as(Receipt.class), () -> {});
     }
 
     public Optional<Account> account(String id) {
@@ -237,8 +236,10 @@ public final class LedgerClient {
         return list(Query.of("/v1/exceptions").with("status", "closed"), ExceptionCase.class);
     }
 
-    public void closeException(String id, String note) {
-        post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note), "id", "note");
+    /** Closes an exception, and returns it. If it was already closed, it keeps its first note, and not this one. */
+    public ExceptionCase closeException(String id, String note) {
+        return as(ExceptionCase.class)
+                .apply(post(Query.of("/v1/exceptions/%s/close", id).text(), Map.of("note", note), "id", "note"));
     }
 
     public List<ApiKey> apiKeys() {
@@ -250,7 +251,8 @@ public final class LedgerClient {
         byte[] secret = new byte[API_KEY_BYTES];
         new SecureRandom().nextBytes(secret);
         return as(ApiKey.class).apply(post("/v1/api_keys",
-                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret)), "id", "secret"));
+                Map.of("name", name, "role", role, "secret", "plk_" + HexFormat.of().formatHex(secret)), "id",
+                "secret"));
     }
 
     public void revokeApiKey(String id) {
@@ -277,7 +279,7 @@ public final class LedgerClient {
     }
 
     private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Class<T> type) {
-        return writes.submit(new Write(path.text(), requireNonNull(key, "key"), body), timeout, as(type), NOTHING);
+        return writes.submit(new Write(path.text(), requireNonNull(key, "key"), body), timeout, as(type), () -> {});
     }
 
     private <T> Optional<T> find(Query query, String notFound, Class<T> type) {

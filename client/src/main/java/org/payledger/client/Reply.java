@@ -55,7 +55,8 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
 
     /** Whether the no comes from the ledger's state, so that every node would give it. */
     boolean rejectedByLedger() {
-        return rejected() && (status == 402 || status == 422 || (status == 404 && !problem().code().equals("not_found")));
+        return rejected()
+                && (status == 402 || status == 422 || (status == 404 && !problem().code().equals("not_found")));
     }
 
     /** Whether the answer to a write is kept under its key, so that no attempt with that key has paid or can pay. */

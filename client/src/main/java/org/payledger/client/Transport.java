@@ -3,7 +3,6 @@ package org.payledger.client;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
@@ -116,7 +115,8 @@ final class Transport {
             return Reply.none(node, "tls_failed", node + ": " + cause.getMessage() + "; is the cluster's CA trusted?");
         }
         if (cause instanceof ConnectException) return Reply.none(node, "unreachable", "cannot connect to " + node);
-        if (cause instanceof CancellationException) return Reply.none(node, "timeout", node + " did not answer in time");
+        if (cause instanceof CancellationException)
+            return Reply.none(node, "timeout", node + " did not answer in time");
         return Reply.none(node, "unreachable", node + ": " + cause);
     }
 

@@ -3,6 +3,7 @@ package org.payledger.tools;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import org.payledger.tools.accounts.AccountCommand;
 import org.payledger.tools.backup.BackupCommand;
 import org.payledger.tools.backup.RestoreCommand;
@@ -48,6 +49,14 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // Numbers go into files and addresses, where another locale's digits would not be read back.
+        Locale.setDefault(Locale.ROOT);
+        for (int i = 0; i < args.length; i++) {
+            // The JVM puts this character in place of bytes that it cannot decode, and what they were is lost.
+            if (args[i].indexOf('\uFFFD') < 0) continue;
+            System.err.println("payledger: argument " + (i + 1) + " could not be read as UTF-8, so nothing was done");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
         System.exit(commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
                 .execute(args));

@@ -1,7 +1,11 @@
 package org.payledger.tools.accounts;
 
+import org.payledger.client.Outcome;
+import org.payledger.client.model.Account;
 import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.Problem;
 import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.lookup.Views;
@@ -40,7 +44,11 @@ public final class AccountCommand {
         @Override
         public void run() {
             var account = new NewAccount(id, kind, currency, openingBalance, creditLimit);
-            new Views(output).account(cluster.client().createAccount(account).join().orThrow());
+            Outcome<Account> outcome = cluster.client().createAccount(account).join();
+            // An account has no key that a caller might replace, so a rejection is a plain failure.
+            if (outcome instanceof Outcome.Unknown<Account>(Problem problem) && problem.isRejection())
+                throw new CommandFailure(problem.toString());
+            new Views(output).account(outcome.orThrow());
         }
     }
 }

@@ -16,7 +16,7 @@ import picocli.CommandLine.ParseResult;
 
 /** Ends a command with one line on standard error, and no stack trace. */
 public final class CommandFailure extends RuntimeException {
-    /** The exit code when the ledger gave no answer, so that the same command should be run again. */
+    /** The exit code when the outcome is unknown, so that the same command should be run again. */
     public static final int UNKNOWN = 3;
 
     private final int exitCode;
@@ -28,6 +28,10 @@ public final class CommandFailure extends RuntimeException {
     public CommandFailure(String message, int exitCode) {
         super(message);
         this.exitCode = exitCode;
+    }
+
+    public int exitCode() {
+        return exitCode;
     }
 
     /** Reports the failures that a user can act on, and lets bugs keep their stack traces. */

@@ -3,20 +3,25 @@ package org.payledger.tools.cli;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
 
 /** Prints a command's result as readable text or, with {@code --json}, as JSON. */
 public final class Output {
-    private static final Pattern NUMBER = Pattern.compile("([-+]?[0-9][0-9,.]*( [A-Z]{3})?)?");
+    /** A list may fail while it is being written, and must not then be made to look whole. */
+    private static final ObjectWriter JSON = Json.MAPPER.writerWithDefaultPrettyPrinter()
+            .without(StreamWriteFeature.AUTO_CLOSE_TARGET).without(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+            .without(SerializationFeature.WRAP_EXCEPTIONS);
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202a-\\u202e\\u2066-\\u2069]");
 
     @Spec(Spec.Target.MIXEE)
@@ -40,11 +45,17 @@ public final class Output {
     /** Prints {@code value} as JSON, or else runs {@code text}. Records' fields are written in snake case. */
     public void print(Object value, Runnable text) {
         if (json) {
-            out().println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value));
+            JSON.writeValue(out(), value);
+            out().println();
         } else {
             text.run();
         }
-        out().flush();
+        requireWritten(out());
+    }
+
+    /** Flushes, and fails if anything was lost, as on a full disk. A {@link PrintWriter} would keep that to itself. */
+    public static void requireWritten(PrintWriter out) {
+        if (out.checkError()) throw new CommandFailure("cannot write to standard output");
     }
 
     /** Prints a table, or {@code jsonValue} as JSON. */
@@ -54,17 +65,23 @@ public final class Output {
 
     /** Prints aligned columns, with numbers to the right. */
     public void table(List<String> headers, List<? extends List<?>> rows) {
-        List<List<String>> cells = rows.stream().map(row -> row.stream().map(Output::text).toList()).toList();
-        int[] widths = new int[headers.size()];
-        boolean[] numeric = new boolean[headers.size()];
-        for (int i = 0; i < widths.length; i++) {
-            int column = i;
-            widths[i] = cells.stream().mapToInt(row -> row.get(column).length())
-                    .reduce(headers.get(i).length(), Math::max);
-            numeric[i] = cells.stream().allMatch(row -> NUMBER.matcher(row.get(column)).matches());
-        }
-        line(headers.stream().map(header -> header.toUpperCase(Locale.ROOT)).toList(), widths, numeric);
-        cells.forEach(row -> line(row, widths, numeric));
+        Table table = table(headers);
+        rows.forEach(table::add);
+        table.flush();
+    }
+
+    /** Begins a table, which the caller must flush. */
+    public Table table(List<String> headers) {
+        return new Table(out(), headers);
+    }
+
+    /** Prints a list of any length as it is read, as a table or as JSON. */
+    public <T> void list(List<String> headers, Iterable<T> items, Function<T, List<?>> row) {
+        print(items.iterator(), () -> {
+            Table table = table(headers);
+            items.forEach(item -> table.add(row.apply(item)));
+            table.flush();
+        });
     }
 
     /** Prints each field of a record or map on a line of its own, or the whole as JSON. */
@@ -73,22 +90,14 @@ public final class Output {
             JsonNode tree = Json.MAPPER.valueToTree(value);
             int[] widths = {tree.propertyNames().stream().mapToInt(String::length).max().orElse(0), 0};
             for (Map.Entry<String, JsonNode> field : tree.properties()) {
-                line(List.of(text(field.getKey()), text(field.getValue())), widths, new boolean[2]);
+                out().println(
+                        Table.line(List.of(text(field.getKey()), text(field.getValue())), widths, new boolean[2]));
             }
         });
     }
 
-    private void line(List<String> cells, int[] widths, boolean[] right) {
-        StringJoiner line = new StringJoiner("  ");
-        for (int i = 0; i < widths.length; i++) {
-            String padding = " ".repeat(Math.max(0, widths[i] - cells.get(i).length()));
-            line.add(right[i] ? padding + cells.get(i) : cells.get(i) + padding);
-        }
-        out().println(line.toString().stripTrailing());
-    }
-
     /** Users' text must not move the cursor or break the line, so control characters are spelled out. */
-    static String text(@Nullable Object value) {
+    public static String text(@Nullable Object value) {
         String text = switch (value) {
             case null -> "";
             case Instant time -> Json.time(time);

@@ -56,7 +56,7 @@ public final class ClusterCommand {
     void drain(@Mixin ClusterOptions cluster, @Parameters(paramLabel = "NODE", description = "Its number.") int node)
             throws IOException, InterruptedException {
         LedgerClient client = cluster.client();
-        client.delete("/v1/cluster/nodes/" + node);
+        client.delete("/v1/cluster/nodes/" + node, "members");
         await(cluster, client, map -> map.member(node).state() == Member.State.REMOVED);
         say("Node " + node + " holds nothing and has been removed. Stop it, and delete its directory.");
     }
@@ -66,7 +66,7 @@ public final class ClusterCommand {
             @Parameters(paramLabel = "COUNT", description = "The new total.") int count)
             throws IOException, InterruptedException {
         LedgerClient client = cluster.client();
-        client.post("/v1/cluster/shards", Map.of("count", count));
+        client.post("/v1/cluster/shards", Map.of("count", count), "members");
         await(cluster, client, ClusterMap::areSlotsEven);
         say("The slots are spread over " + count + " shards.");
     }
@@ -111,7 +111,8 @@ public final class ClusterCommand {
             identities.add(tls ? directory.identityOf(site.http().host(), certificates) : null);
         }
         LedgerClient client = cluster.client();
-        if (!parse(client.get("/v1/cluster")).cluster().equals(Maps.load(directory.model()).current().cluster())) {
+        if (!parse(client.get("/v1/cluster", "members")).cluster()
+                .equals(Maps.load(directory.model()).current().cluster())) {
             throw new CommandFailure(directory.model().root() + " belongs to another cluster");
         }
         for (int i = 0; i < sites.size(); i++) {
@@ -119,7 +120,7 @@ public final class ClusterCommand {
             Map<String, Object> body = new HashMap<>(
                     Map.of("url", site.url(tls), "peer", site.peer().toString(), "zone", site.zone()));
             if (replaces != null) body.put("replaces", replaces);
-            ClusterMap map = parse(client.post("/v1/cluster/nodes", body));
+            ClusterMap map = parse(client.post("/v1/cluster/nodes", body, "members"));
             int id = map.present().stream().filter(member -> member.peer().equals(site.peer())).findFirst()
                     .orElseThrow().id();
             say("Node " + id + ": copy " + directory.join(map, id, site, identities.get(i)).root() + " to "
@@ -131,14 +132,14 @@ public final class ClusterCommand {
 
     private void await(ClusterOptions cluster, LedgerClient client, Predicate<ClusterMap> done)
             throws IOException, InterruptedException {
-        ClusterMap map = parse(client.get("/v1/cluster"));
+        ClusterMap map = parse(client.get("/v1/cluster", "members"));
         for (int poll = 1; !done.test(map); poll++) {
             if (poll % POLLS_PER_LINE == 0)
                 spec.commandLine().getErr().printf("Waiting: %s%n", outstanding(map)).flush();
             Thread.sleep(POLL_MILLIS);
-            map = parse(client.get("/v1/cluster"));
+            map = parse(client.get("/v1/cluster", "members"));
         }
-        for (int poll = 0; poll < POLLS_PER_LINE && isCatchingUp(client.get("/v1/status")); poll++)
+        for (int poll = 0; poll < POLLS_PER_LINE && isCatchingUp(client.get("/v1/status", "nodes")); poll++)
             Thread.sleep(POLL_MILLIS);
         var directory = new ClusterDirectory(cluster.directory());
         if (directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))

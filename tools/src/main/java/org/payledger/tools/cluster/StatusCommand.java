@@ -21,7 +21,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        JsonNode status = cluster.client().get("/v1/status");
+        JsonNode status = cluster.client().get("/v1/status", "shards", "problems");
         output.print(status, () -> print(status));
         return status.path("problems").isEmpty() ? 0 : 1;
     }

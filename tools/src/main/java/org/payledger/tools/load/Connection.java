@@ -50,7 +50,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return !sent.isEmpty() && progressNanos - nanos < 0;
     }
 
-    void write(Queue<Attempt> waiting, int count, byte[] commonHeaders) {
+    void write(Queue<Attempt> waiting, int count, byte[] beforePath, byte[] commonHeaders) {
         if (sent.isEmpty()) progressNanos = System.nanoTime();
         ByteBuf out = channel.alloc().ioBuffer(count * (HEAD_BYTES + waiting.element().request().body().length));
         for (int i = 0; i < count; i++) {
@@ -58,7 +58,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             sent.add(attempt);
             Request request = attempt.request();
             out.writeCharSequence(request.method(), US_ASCII);
-            out.writeByte(' ').writeCharSequence(request.path(), US_ASCII);
+            out.writeBytes(beforePath).writeCharSequence(request.path(), US_ASCII);
             out.writeBytes(commonHeaders).writeCharSequence(request.headers(), US_ASCII);
             if (!request.method().equals("GET")) {
                 out.writeBytes(BODY_HEADERS).writeCharSequence(Integer.toString(request.body().length), US_ASCII);

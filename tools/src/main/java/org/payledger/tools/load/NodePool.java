@@ -33,6 +33,8 @@ final class NodePool {
     private final EventLoop loop;
     private final LoadSettings settings;
     private final Bootstrap bootstrap;
+    /** A space, and the path of the URL, by which a gateway may pick the cluster. */
+    private final byte[] beforePath;
     private final byte[] commonHeaders;
     private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
     private final Set<Connection> open = new LinkedHashSet<>();
@@ -49,6 +51,7 @@ final class NodePool {
         this.loop = loop;
         this.settings = settings;
         String bearer = settings.apiKey() == null ? "" : "Authorization: Bearer " + settings.apiKey() + "\r\n";
+        beforePath = (" " + url.getRawPath().replaceFirst("/+$", "")).getBytes(US_ASCII);
         commonHeaders = (" HTTP/1.1\r\nHost: " + url.getRawAuthority() + "\r\n" + bearer).getBytes(US_ASCII);
         SslContext tls = "https".equals(url.getScheme()) ? tls(settings.trusted()) : null;
         int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
@@ -110,7 +113,7 @@ final class NodePool {
             if (connection.inFlight() + count < settings.pipeline()) {
                 ready.addFirst(connection);
             }
-            connection.write(waiting, count, commonHeaders);
+            connection.write(waiting, count, beforePath, commonHeaders);
         }
         int wanted = Math.min(Math.ceilDiv(waiting.size(), settings.pipeline()), MAX_CONNECTING);
         for (int more = Math.min(wanted, settings.connections() - open.size()) - connecting; more > 0; more--) {

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
-import org.payledger.client.model.ExceptionCase;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
@@ -35,7 +34,9 @@ public final class ExceptionsCommand implements Runnable {
     @Override
     public void run() {
         if (close != null && note != null) {
-            cluster.client().closeException(close, note);
+            String kept = cluster.client().closeException(close, note).note();
+            if (!note.equals(kept))
+                throw new CommandFailure("Already closed, so your note was not kept. Its note is: " + kept);
             output.fields(Map.of("closed", close));
         } else if (close == null && note == null) {
             list(cluster.client());
@@ -45,10 +46,8 @@ public final class ExceptionsCommand implements Runnable {
     }
 
     private void list(LedgerClient client) {
-        List<ExceptionCase> cases = (closed ? client.closedExceptions() : client.openExceptions()).stream().toList();
-        output.table(List.of("created", "id", "kind", "subject", closed ? "note" : "detail"),
-                cases.stream().map(one -> List.of(one.created(), one.id(), one.kind(), one.subject(),
-                        Objects.requireNonNullElse(one.note(), one.detail()))).toList(),
-                cases);
+        output.list(List.of("created", "id", "kind", "subject", closed ? "note" : "detail"),
+                closed ? client.closedExceptions() : client.openExceptions(), one -> List.of(one.created(), one.id(),
+                        one.kind(), one.subject(), Objects.requireNonNullElse(one.note(), one.detail())));
     }
 }

@@ -2,11 +2,14 @@ package org.payledger.tools.lookup;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.Json;
 import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Times;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,8 +24,8 @@ abstract class ListCommand implements Runnable {
     @Nullable
     Instant to;
 
-    @Option(names = "--limit", paramLabel = "N", description = "Show at most this many rows. Default: 1000")
-    private int limit = 1_000;
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after this many rows, and any more with the same time as the last. Default: all")
+    private @Nullable Integer limit;
 
     @Mixin
     ClusterOptions cluster;
@@ -30,16 +33,27 @@ abstract class ListCommand implements Runnable {
     @Mixin
     Output output;
 
-    /** The first rows of a list. Says so on standard error if there are more. */
-    <T> List<T> take(Iterable<T> list) {
+    /**
+     * The rows to show, which are read as they are shown if there is no limit.
+     *
+     * @param cut the time of the last, if the limit left some out
+     */
+    record Rows<T>(Iterable<T> rows, @Nullable Instant cut) {}
+
+    /** Batched rows share a time, and {@code --from} cannot start among them. So the limit never falls among them. */
+    <T> Rows<T> take(Iterable<T> list, Function<T, Instant> time) {
+        if (limit == null) return new Rows<>(list, null);
+        if (limit < 1) throw new CommandFailure("--limit must be at least 1", CommandLine.ExitCode.USAGE);
         var rows = new ArrayList<T>();
         for (T row : list) {
-            if (rows.size() >= limit) {
-                output.err().println("Only the first " + rows.size() + " rows are shown. Use --from or --limit.");
-                break;
+            if (rows.size() >= limit && !time.apply(row).equals(time.apply(rows.getLast()))) {
+                Instant cut = time.apply(rows.getLast());
+                output.err().println(
+                        "There is more after these " + rows.size() + " rows. Go on with --from " + Json.time(cut));
+                return new Rows<>(rows, cut);
             }
             rows.add(row);
         }
-        return rows;
+        return new Rows<>(rows, null);
     }
 }

@@ -22,13 +22,11 @@ public final class PaymentsCommand extends ListCommand {
 
     @Override
     public void run() {
-        List<Payment> payments = take(list());
-        output.table(List.of("created", "id", "status", "customer", "merchant", "amount", "refunded"),
-                payments.stream().map(payment -> List.of(payment.created(), payment.id(),
+        output.list(List.of("created", "id", "status", "customer", "merchant", "amount", "refunded"),
+                take(list(), Payment::created).rows(), payment -> List.of(payment.created(), payment.id(),
                         payment.status().name().toLowerCase(Locale.ROOT), payment.customer(), payment.merchant(),
                         Money.format(payment.amount(), payment.currency()),
-                        Money.format(payment.amountRefunded(), payment.currency()))).toList(),
-                payments);
+                        Money.format(payment.amountRefunded(), payment.currency())));
     }
 
     private Pages<Payment> list() {

@@ -1,11 +1,11 @@
 package org.payledger.tools.lookup;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Statement;
 import org.payledger.tools.cli.Money;
+import org.payledger.tools.cli.Table;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -19,19 +19,29 @@ public final class StatementCommand extends ListCommand {
     public void run() {
         LedgerClient client = cluster.client();
         String currency = ShowCommand.found(client.account(account), "account", account).currency();
-        Statement whole = client.statement(account, from, to);
-        List<Statement.Line> lines = take(whole.entries());
+        Statement statement = limited(client.statement(account, from, to));
+        output.print(statement, () -> {
+            Table table = output.table(List.of("time", "type", "transaction", "amount", "balance"));
+            BigInteger balance = statement.openingBalance();
+            table.add(List.of(from == null ? "" : from, "(start)", "", "", Money.format(balance, currency)));
+            for (Statement.Line line : statement.entries()) {
+                balance = balance.add(BigInteger.valueOf(line.amount()));
+                table.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
+                        Money.format(balance, currency)));
+            }
+            table.add(List.of(statement.asOf(), "(end)", "", "", Money.format(statement.closingBalance(), currency)));
+            table.flush();
+        });
+    }
 
-        var rows = new ArrayList<List<Object>>();
-        BigInteger balance = whole.openingBalance();
-        rows.add(List.of(from == null ? "" : from, "(start)", "", "", Money.format(balance, currency)));
-        for (Statement.Line line : lines) {
-            balance = balance.add(BigInteger.valueOf(line.amount()));
-            rows.add(List.of(line.time(), line.type(), line.transaction(), Money.format(line.amount(), currency),
-                    Money.format(balance, currency)));
-        }
-        rows.add(List.of(whole.asOf(), "(end)", "", "", Money.format(whole.closingBalance(), currency)));
-        output.table(List.of("time", "type", "transaction", "amount", "balance"), rows,
-                new Statement(whole.openingBalance(), whole.closingBalance(), whole.asOf(), lines));
+    /** A statement that the limit cuts short ends where its rows do, so that it adds up and the next can start there. */
+    private Statement limited(Statement whole) {
+        Rows<Statement.Line> taken = take(whole.entries(), Statement.Line::time);
+        if (taken.cut() == null)
+            return new Statement(whole.openingBalance(), whole.closingBalance(), whole.asOf(), taken.rows());
+        BigInteger closing = whole.openingBalance();
+        for (Statement.Line line : taken.rows())
+            closing = closing.add(BigInteger.valueOf(line.amount()));
+        return new Statement(whole.openingBalance(), closing, taken.cut(), taken.rows());
     }
 }

@@ -25,7 +25,7 @@ public final class HoldCommand {
         private Metadata metadata;
 
         @Override
-        public void run() {
+        void move() {
             var hold = new NewHold(money.from, money.to, money.amount, money.currency, expiresIn, metadata.fields());
             views().hold(send((client, key) -> client.placeHold(key, hold)));
         }
@@ -46,7 +46,7 @@ public final class HoldCommand {
         private Metadata metadata;
 
         @Override
-        public void run() {
+        void move() {
             var capture = new Capture(amount, fee, metadata.fields());
             views()
                     .payment(send((client, key) -> client.captureHold(key, hold, capture)));
@@ -59,7 +59,7 @@ public final class HoldCommand {
         private String hold;
 
         @Override
-        public void run() {
+        void move() {
             views().hold(send((client, key) -> client.voidHold(key, hold)));
         }
     }

@@ -11,6 +11,7 @@ import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.lookup.Views;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,6 +26,28 @@ abstract class KeyedCommand implements Runnable {
     @Option(names = "--key", paramLabel = "KEY", description = "The idempotency key. The same command with the same key moves nothing again. Default: new")
     private @Nullable String key;
 
+    /** The key, once it may have paid. */
+    private @Nullable String used;
+    private boolean refused;
+
+    /** Makes the request, {@linkplain #send sends} it, and shows the result. */
+    abstract void move();
+
+    /** A script takes exit code 1 for a refusal, and may pay again with a new key. So no other failure may end in it. */
+    @Override
+    public final void run() {
+        used = key;
+        try {
+            move();
+        } catch (RuntimeException e) {
+            if (used == null || refused || (e instanceof CommandFailure own && own.exitCode() == ExitCode.USAGE))
+                throw e;
+            throw new CommandFailure((e instanceof CommandFailure ? e.getMessage() : e.toString())
+                    + "\nThe key may have paid, now or earlier, so do not use a new one. Run the same command again with"
+                    + " --key '" + used.replace("'", "'\\''") + "'", CommandFailure.UNKNOWN);
+        }
+    }
+
     final Views views() {
         return new Views(output);
     }
@@ -32,8 +55,8 @@ abstract class KeyedCommand implements Runnable {
     /** Sends a write and returns what it made. */
     final <T> T send(BiFunction<LedgerClient, String, CompletableFuture<Outcome<T>>> write) {
         LedgerClient client = cluster.client();
-        String used = key != null ? key : UUID.randomUUID().toString();
-        if (key == null) {
+        if (used == null) {
+            used = UUID.randomUUID().toString();
             // Before sending: whoever interrupts the command needs the key to finish it safely.
             output.err().println("key: " + used);
             output.err().flush();
@@ -43,9 +66,13 @@ abstract class KeyedCommand implements Runnable {
                 if (replayed) output.err().println("replayed: this key had been applied, and nothing moved again");
                 yield value;
             }
-            case Outcome.Refused<T>(Problem problem) -> throw new CommandFailure("refused: " + problem);
-            case Outcome.Unknown<T>(Problem problem) -> throw new CommandFailure("the outcome is unknown (" + problem
-                    + "). Run the same command again with --key '" + used + "'", CommandFailure.UNKNOWN);
+            case Outcome.Refused<T>(Problem problem) -> {
+                refused = true;
+                throw new CommandFailure("refused: " + problem);
+            }
+            case Outcome.Unknown<T>(Problem problem) -> throw new CommandFailure(problem.isRejection()
+                    ? "this attempt was turned away, which needs mending first (" + problem + ")"
+                    : "the outcome is unknown (" + problem + ")");
         };
     }
 }

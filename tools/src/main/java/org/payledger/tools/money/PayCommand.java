@@ -19,7 +19,7 @@ public final class PayCommand extends KeyedCommand {
     private Metadata metadata;
 
     @Override
-    public void run() {
+    void move() {
         var payment = new NewPayment(money.from, money.to, money.amount, fee, money.currency, metadata.fields());
         views().payment(send((client, key) -> client.pay(key, payment)));
     }

@@ -24,7 +24,7 @@ public final class RefundCommand extends KeyedCommand {
     private Metadata metadata;
 
     @Override
-    public void run() {
+    void move() {
         var request = new NewRefund(payment, amount, refund, metadata.fields());
         views().refund(send((client, key) -> client.refund(key, request)));
     }

@@ -15,7 +15,7 @@ public final class ReverseCommand extends KeyedCommand {
     private Metadata metadata;
 
     @Override
-    public void run() {
+    void move() {
         var reversal = new NewReversal(transaction, metadata.fields());
         views().transaction(send((client, key) -> client.reverse(key, reversal)));
     }

@@ -14,7 +14,7 @@ public final class TransferCommand extends KeyedCommand {
     private Metadata metadata;
 
     @Override
-    public void run() {
+    void move() {
         var transfer = new NewTransfer(money.from, money.to, money.amount, money.currency, metadata.fields());
         views().transfer(send((client, key) -> client.transfer(key, transfer)));
     }

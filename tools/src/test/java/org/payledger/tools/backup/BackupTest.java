@@ -122,7 +122,7 @@ class BackupTest {
                 else
                     assertThat(retry).isEqualTo(new Outcome.Applied<>(original, true));
             });
-            assertThat(ledger.pay("key-0", payment(1)).join()).isInstanceOf(Outcome.Refused.class);
+            assertThat(ledger.pay("key-0", payment(1)).join()).asString().contains("idempotency_key_reused");
 
             // Every payout's rights are whole: exactly what was earned can leave, and no more.
             IntStream.range(0, rounds).forEach(round -> ledger
