@@ -32,6 +32,7 @@ import picocli.CommandLine.Spec;
 
 /** The {@code chaos} command. */
 @Command(name = "chaos", showDefaultValues = true, sortOptions = false, subcommands = {OverloadCommand.class,
+        CrowdCommand.class,
         ScenarioCommand.class}, description = {
                 "Check every promise under faults. Exits with 1 if one is broken.",
                 "Starts a cluster of its own and hurts it, or with --against only loads and checks one that you hurt."})
