@@ -2,6 +2,7 @@ package org.payledger.tools.chaos.scenario;
 
 import static org.payledger.tools.chaos.check.Promise.ONE_HISTORY;
 import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECONDS;
+import static org.payledger.tools.chaos.fault.Machine.Setting.SYNC_DELAY_MILLIS;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -108,16 +109,20 @@ record OrderScripts(Stage stage, Testbed bed) {
         for (String account : accounts)
             stage.insist(bed.nodes(), new OpenAccount(account, "customer", "USD", 1000, 0));
         loseAllBut(survivors);
-        // Commands take uneven times to start, so the nodes meet them only when they wake together.
-        for (int node : survivors)
+        // Commands take uneven times to start, so the nodes sleep until both have. Slow disks then keep them in step.
+        for (int node : survivors) {
+            bed.machine(node).set(SYNC_DELAY_MILLIS, 300);
             bed.setPaused(node, true);
+        }
         List<Process> orders = List.of(startOrder(0), startOrder(1));
         Thread.sleep(2000);
-        new ProcessBuilder("sh", "-c",
-                "kill -CONT " + bed.cluster().process(0).pid() + " " + bed.cluster().process(1).pid()).start()
-                .waitFor();
+        for (int node : survivors)
+            bed.setPaused(node, false);
         for (Process order : orders)
             stage.commands().exitCode(order);
+        Thread.sleep(3000);
+        for (int node : survivors)
+            bed.machine(node).set(SYNC_DELAY_MILLIS, 0);
         stage.offer(survivors, TO_TAKE_EFFECT);
         for (String account : accounts) {
             long payouts = survivors.stream().filter(node -> stage.attempt(node,

@@ -29,7 +29,7 @@ public enum Scenario {
     }
 
     boolean needsMachines() {
-        return this == UNWRITABLE_DISK || this == STALE_ORDER;
+        return this == UNWRITABLE_DISK || this == STALE_ORDER || this == RIVAL_ORDERS;
     }
 
     void play(Stage stage) throws IOException, InterruptedException, TimeoutException {
