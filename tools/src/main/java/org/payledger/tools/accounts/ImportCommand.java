@@ -1,15 +1,19 @@
 package org.payledger.tools.accounts;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +37,7 @@ import picocli.CommandLine.Parameters;
         "Columns: id, kind, currency, and optionally opening_balance and credit_limit."})
 final class ImportCommand implements Callable<Integer> {
     private static final int IN_FLIGHT = 20_000;
-    private static final int REFUSALS_SHOWN = 20;
-
-    private record Contents(long accounts, Map<String, BigInteger> openingBalances) {}
+    private static final int LOOK_UPS = 32;
 
     private record Summary(long accounts, long created, long existing, long refused, long unfinished) {}
 
@@ -64,7 +66,7 @@ final class ImportCommand implements Callable<Integer> {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new CommandFailure(file + " is not a regular file; it is read twice, to check it before sending");
         }
-        Contents contents = check();
+        FileCheck.Contents contents = new FileCheck(file, majorUnits, output.err()).run();
         if (dryRun) {
             output.print(contents, () -> {
                 var fields = new LinkedHashMap<String, Object>(Map.of("accounts", contents.accounts()));
@@ -82,33 +84,34 @@ final class ImportCommand implements Callable<Integer> {
         return refused.get() == 0 ? 0 : 1;
     }
 
-    /** Reads the whole file first, since an account that was created wrongly cannot be changed. */
-    private Contents check() throws IOException {
-        var totals = new TreeMap<String, BigInteger>();
-        try (var accounts = new AccountFile(file, majorUnits);
-                var progress = new Progress(output.err(), "rows checked")) {
-            accounts.refuseMisnamedColumns();
-            for (NewAccount account = accounts.next(); account != null; account = accounts.next()) {
-                totals.merge(account.currency(), BigInteger.valueOf(account.openingBalance()), BigInteger::add);
-                progress.add(1);
-            }
-            return new Contents(progress.count(), totals);
-        }
-    }
-
     private void send(LedgerClient client, long total) throws IOException, InterruptedException {
+        Instant start = client.snapshot().asOf();
         var room = new Semaphore(IN_FLIGHT);
         try (var accounts = new AccountFile(file, majorUnits);
-                var progress = new Progress(output.err(), String.format(Locale.ROOT, "of %,d accounts", total))) {
-            for (NewAccount account = accounts.next(); account != null
-                    && stop.get() == null; account = accounts.next()) {
+                var progress = new Progress(output.err(), String.format(Locale.ROOT, "of %,d accounts", total));
+                ExecutorService lookUps = Executors.newFixedThreadPool(LOOK_UPS)) {
+            while (stop.get() == null && accounts.next()) {
+                NewAccount account = accounts.account();
                 long line = accounts.line();
+                var resent = new AtomicBoolean();
                 room.acquire();
-                client.createAccount(account).thenAccept(outcome -> count(outcome, line, progress))
-                        .whenComplete((_, _) -> room.release());
+                client.createAccount(account, () -> resent.set(true)).thenCompose(outcome -> {
+                    if (!(outcome instanceof Outcome.Applied<Account> applied && applied.replayed() && resent.get()))
+                        return CompletableFuture.completedFuture(outcome);
+                    return CompletableFuture.supplyAsync(() -> replayedOnlyIfOlder(client, applied, start), lookUps);
+                }).thenAccept(outcome -> count(outcome, line, progress)).whenComplete((_, failure) -> {
+                    if (failure != null) stop.compareAndSet(null, stopped(failure.getMessage()));
+                    room.release();
+                });
             }
             room.acquire(IN_FLIGHT);
         }
+    }
+
+    /** A resend may replay this import's own first attempt. The ledger as of the start tells whether it does. */
+    private Outcome<Account> replayedOnlyIfOlder(LedgerClient client, Outcome.Applied<Account> applied, Instant start) {
+        if (stop.get() != null) throw new CancellationException();
+        return new Outcome.Applied<>(applied.value(), client.account(applied.value().id(), start).isPresent());
     }
 
     private void count(Outcome<Account> outcome, long line, Progress progress) {
@@ -117,16 +120,22 @@ final class ImportCommand implements Callable<Integer> {
                 (applied.replayed() ? existing : created).incrementAndGet();
                 progress.add(1);
             }
-            case Outcome.Refused<Account>(Problem problem) when problem.status() == 401 || problem.status() == 403 ->
-                stop.set(new CommandFailure(problem.toString()));
-            case Outcome.Refused<Account>(Problem problem) -> {
-                if (refused.incrementAndGet() <= REFUSALS_SHOWN) {
-                    output.err().println(file + ", line " + line + ": " + problem);
-                }
-                progress.add(1);
-            }
-            case Outcome.Unknown<Account>(Problem problem) -> stop.set(new CommandFailure(
-                    "stopped (" + problem + "). Run the same command again to finish", CommandFailure.UNKNOWN));
+            case Outcome.Refused<Account>(Problem problem) -> refuse(problem, line, progress);
+            case Outcome.Unknown<Account>(Problem problem) when problem.status() == 400 ->
+                refuse(problem, line, progress);
+            case Outcome.Unknown<Account>(Problem problem) ->
+                stop.set(problem.isRejection() ? new CommandFailure(problem.toString()) : stopped(problem));
         }
+    }
+
+    private void refuse(Problem problem, long line, Progress progress) {
+        refused.incrementAndGet();
+        output.err().println(Output.text(file + ", line " + line + ": " + problem));
+        progress.add(1);
+    }
+
+    private static CommandFailure stopped(@Nullable Object cause) {
+        return new CommandFailure("stopped (" + cause + "). Run the same command again to finish",
+                CommandFailure.UNKNOWN);
     }
 }

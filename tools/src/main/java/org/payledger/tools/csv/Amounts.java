@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 final class Amounts {
     static final char UNKNOWN = '?';
 
-    private static final Pattern DECORATION = Pattern.compile("[\\p{Sc}\\p{Zs}'\u2019]");
+    /** The cent sign is left in, as it changes what a number means. */
+    private static final Pattern DECORATION = Pattern.compile("[\\p{Sc}\\p{Zs}'\u2019&&[^\u00a2]]");
     private static final Pattern EITHER_MARK = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern WITH_POINT = number("\\.", ",");
     private static final Pattern WITH_COMMA = number(",", "\\.");
@@ -41,7 +42,8 @@ final class Amounts {
         if (EITHER_MARK.matcher(text).matches()) {
             if (usualMark == UNKNOWN) {
                 throw new NumberFormatException(
-                        "could have a decimal mark or a thousands separator; save numbers without thousands separators");
+                        "could have a decimal mark or a thousands separator, so it is ambiguous; write no thousands"
+                                + " separators, and no more decimals than the currency has");
             }
             return scaled(text, usualMark, decimals);
         }
@@ -52,6 +54,14 @@ final class Amounts {
         if (new BigDecimal(plain).scale() >= decimals) return scaled(plain, '.', decimals);
         throw new NumberFormatException(
                 "is in scientific notation, and may have lost digits; format the column as a number");
+    }
+
+    /**
+     * The decimal mark to assume in a comma-separated file whose numbers do not show it. A point may be taken for one
+     * only where amounts have three decimals, and a comma for a thousands separator only where they have none.
+     */
+    static char assumedMark(String cell, int decimals) {
+        return decimals == (cell.contains(".") ? 3 : 0) ? '.' : UNKNOWN;
     }
 
     private static String bare(String cell) {

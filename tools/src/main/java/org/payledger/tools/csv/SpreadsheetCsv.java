@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -18,9 +20,10 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.CommandFailure;
@@ -34,6 +37,7 @@ public final class SpreadsheetCsv implements AutoCloseable {
     /** The header must lie within this many bytes of the start. */
     private static final int SAMPLE_BYTES = 1 << 17;
     private static final Pattern NOT_IN_A_NAME = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final Pattern LINE = Pattern.compile("line ([0-9]+)");
     private static final String FORMULA_STARTS = "=+-@\t\r'";
 
     /** A place in the header, or none. */
@@ -48,6 +52,11 @@ public final class SpreadsheetCsv implements AutoCloseable {
             this.decimalMark = decimalMark;
         }
 
+        /** Its name as the header has it, or its number if it has none. */
+        public String name() {
+            return name.isEmpty() ? "number " + (index + 1) : name;
+        }
+
         public boolean present() {
             return index >= 0;
         }
@@ -59,7 +68,9 @@ public final class SpreadsheetCsv implements AutoCloseable {
     private final Header header;
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> records;
+    private final LastByteStream bytes;
     private CsvRecord row;
+    private boolean unreadable;
 
     /**
      * Opens a file and finds its header.
@@ -89,24 +100,39 @@ public final class SpreadsheetCsv implements AutoCloseable {
         in.reset();
         header = Stream.of(',', ';', '\t', '|').flatMap(separator -> candidates(start, separator, required))
                 .max(Comparator.comparingLong(Header::matches))
-                .orElseThrow(() -> new CommandFailure(file + " is empty"));
+                .orElseThrow(() -> new CommandFailure(file + (new String(start, UTF_8).contains("\"")
+                        ? ", line 1: the row is not valid CSV; look for a stray quote"
+                        : " is empty")));
         if (header.matches < required.length) {
             throw new CommandFailure(file + " has no column " + Stream.of(required)
                     .filter(name -> find(header.names, name) < 0).map(name -> name.replace("|", " or "))
                     .collect(Collectors.joining(", and no column "))
                     + (header.matches == 0 ? ". Is it a CSV file with a header row?" : ""));
         }
-        reader = parser(in, header.separator);
+        bytes = new LastByteStream(in);
+        reader = parser(bytes, header.separator);
         records = reader.iterator();
         row = records.next();
         for (int i = 0; i < header.row; i++) {
+            // Sorting a file moves its header, and the rows above it would be taken for titles.
+            List<String> above = row.getFields();
+            if (above.stream().filter(cell -> !cell.isBlank()).count() >= required.length && header.sample.stream()
+                    .skip(header.row + 1L).anyMatch(below -> shareACell(above, below.getFields()))) {
+                throw problem("the row looks like data, but is above the header");
+            }
             row = records.next();
         }
     }
 
+    private static boolean shareACell(List<String> one, List<String> other) {
+        return IntStream.range(0, Math.min(one.size(), other.size()))
+                .anyMatch(i -> !one.get(i).isBlank() && one.get(i).strip().equalsIgnoreCase(other.get(i).strip()));
+    }
+
     private static CsvReader<CsvRecord> parser(InputStream in, char separator) {
-        return CsvReader.builder().fieldSeparator(separator).detectBomHeader(true).allowExtraFields(true)
-                .allowMissingFields(true).trimWhitespacesAroundQuotes(true).maxBufferSize(1 << 20)
+        return CsvReader.builder().fieldSeparator(separator).detectBomHeader(true)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE).missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .allowUnclosedQuote(false).trimWhitespacesAroundQuotes(true).maxBufferSize(1 << 20)
                 .ofCsvRecord(in, UTF_8);
     }
 
@@ -117,9 +143,12 @@ public final class SpreadsheetCsv implements AutoCloseable {
         } catch (CsvParseException _) {
             // The separator is wrong, or a later row is. The rows before it may still hold the header.
         }
+        // The end of the sample may cut 1,234 to 1,23, which would pass for a decimal comma.
+        if (start.length == SAMPLE_BYTES && sample.size() > 1) sample.removeLast();
         var headers = new ArrayList<Header>();
         for (int i = 0; i < Math.min(sample.size(), 100); i++) {
-            List<String> names = sample.get(i).getFields().stream().map(SpreadsheetCsv::canonical).toList();
+            List<String> names = sample.get(i).getFields().reversed().stream().dropWhile(String::isBlank)
+                    .map(SpreadsheetCsv::canonical).toList().reversed();
             headers.add(new Header(separator, sample, i, names,
                     Stream.of(required).filter(name -> find(names, name) >= 0).count()));
         }
@@ -144,37 +173,66 @@ public final class SpreadsheetCsv implements AutoCloseable {
         if (header.names.lastIndexOf(header.names.get(index)) != index) {
             throw new CommandFailure(file + " has two columns named " + name);
         }
-        char mark = header.sample.stream().skip(header.row + 1L).filter(record -> index < record.getFieldCount())
+        List<Character> marks = header.sample.stream().skip(header.row + 1L)
+                .filter(record -> index < record.getFieldCount())
                 .map(record -> Amounts.decimalMarkOf(record.getField(index))).filter(seen -> seen != Amounts.UNKNOWN)
-                .findFirst().orElse(header.separator == ',' ? '.' : Amounts.UNKNOWN);
-        return new Column(name, index, mark);
+                .distinct().toList();
+        return new Column(name, index, marks.size() == 1 ? marks.getFirst() : Amounts.UNKNOWN);
     }
 
-    /** The names in the header, as written, other than those of these columns. */
-    public List<String> namesExcept(Column... used) {
-        List<String> names = header.sample.get(header.row).getFields();
-        return names.stream().map(String::strip)
-                .filter(name -> Stream.of(used).noneMatch(column -> column.present() && column.name.equals(name)))
+    /** The header's other columns. */
+    public List<Column> columnsExcept(Column... used) {
+        return IntStream.range(0, header.names.size())
+                .filter(i -> Stream.of(used).noneMatch(column -> column.index == i))
+                .mapToObj(i -> new Column(header.sample.get(header.row).getField(i).strip(), i, Amounts.UNKNOWN))
                 .toList();
     }
 
-    /** Moves to the next row that is not empty. Returns false at the end. */
+    /**
+     * Moves to the next row that is not empty, and returns false at the end. After a problem it can be called again,
+     * for the rows that can still be read.
+     */
     public boolean next() {
         try {
-            while (records.hasNext()) {
+            while (!unreadable && records.hasNext()) {
                 row = records.next();
                 for (int i = row.getFieldCount() - 1; i >= 0; i--) {
                     if (row.getField(i).isBlank()) continue;
-                    if (i < header.names.size()) return true;
-                    throw problem("the row has more cells than the header; a cell with '" + header.separator
-                            + "' in it needs quotes");
+                    requireWhole(i + 1);
+                    return true;
                 }
             }
             return false;
         } catch (CsvParseException e) {
-            throw problem("the next row is not valid CSV; look for a stray quote ("
-                    + Objects.requireNonNullElse(e.getCause(), e).getMessage() + ")");
+            unreadable = true;
+            Matcher line = LINE.matcher(String.valueOf(e.getMessage()));
+            throw new CommandFailure(file + ", line " + (line.find() ? line.group(1) : line() + 1)
+                    + ": the row is not valid CSV; look for a quote that is not closed, or a stray one");
+        } catch (UncheckedIOException e) {
+            unreadable = true;
+            throw problem("the file cannot be read past this row (" + e.getCause() + ")");
         }
+    }
+
+    private void requireWhole(int usedCells) {
+        for (String cell : row.getFields()) {
+            if (cell.indexOf('\0') >= 0) throw problem("the row has zero bytes in it, so the file is damaged");
+            if ((cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+                    && cell.lines().skip(1).anyMatch(this::looksLikeRow))
+                throw problem("a quoted cell takes in the rows after it; look for a quote that is not closed");
+        }
+        if (usedCells > header.names.size()) {
+            throw problem("the row has more cells than the header; a cell with '" + header.separator
+                    + "' in it needs quotes");
+        }
+        if (row.getFieldCount() < header.names.size() && !records.hasNext() && !bytes.endsLine())
+            throw problem("the file ends in the middle of this row; if it was not cut off, end the line");
+    }
+
+    /** A line of an address has separators too, but does not repeat the row's own currency or kind in its place. */
+    private boolean looksLikeRow(String line) {
+        List<String> cells = List.of(line.split(Pattern.quote(String.valueOf(header.separator)), -1));
+        return cells.size() > 2 && shareACell(cells, row.getFields());
     }
 
     /** The line on which the current row starts, from 1. */
@@ -196,8 +254,11 @@ public final class SpreadsheetCsv implements AutoCloseable {
      */
     public @Nullable Long units(Column column, int decimals) {
         String cell = text(column);
+        char mark = column.decimalMark == Amounts.UNKNOWN && header.separator == ','
+                ? Amounts.assumedMark(cell, decimals)
+                : column.decimalMark;
         try {
-            return cell.isEmpty() ? null : Amounts.parse(cell, decimals, column.decimalMark);
+            return cell.isEmpty() ? null : Amounts.parse(cell, decimals, mark);
         } catch (NumberFormatException e) {
             throw problem(column.name + " \"" + cell + "\" " + e.getMessage());
         }

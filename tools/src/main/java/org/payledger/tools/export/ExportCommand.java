@@ -1,13 +1,13 @@
 package org.payledger.tools.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +25,7 @@ import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Snapshot;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.OutputFile;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.cli.Times;
 import picocli.CommandLine;
@@ -36,7 +37,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code payledger export}. */
-@Command(name = "export", description = "Write every balance or every entry, as of one time, as CSV or JSON Lines.")
+@Command(name = "export", description = "Write every balance or every entry, as of one time, as CSV, JSON Lines or a workbook.")
 public final class ExportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "WHAT", description = "balances or entries")
     private Source source;
@@ -45,7 +46,7 @@ public final class ExportCommand implements Callable<Integer> {
             "--output"}, paramLabel = "FILE", description = "It appears only once it is complete. Default: standard output")
     private @Nullable Path file;
 
-    @Option(names = "--format", paramLabel = "FORMAT", description = "csv or jsonl. Default: jsonl if FILE ends in .jsonl, otherwise csv")
+    @Option(names = "--format", paramLabel = "FORMAT", description = "csv or jsonl for programs, or xlsx for spreadsheets. Default: as FILE ends, otherwise csv")
     private @Nullable Format format;
 
     @Option(names = "--as-of", paramLabel = "TIME", converter = Times.class, description = Times.HELP
@@ -66,30 +67,26 @@ public final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         if (parallel < 1) throw new CommandFailure("--parallel must be at least 1", CommandLine.ExitCode.USAGE);
+        Format chosen = format != null ? format : Format.of(file);
         if (file == null) {
-            export(command.commandLine().getOut());
+            if (chosen == Format.XLSX) throw new CommandFailure("xlsx needs --output", CommandLine.ExitCode.USAGE);
+            export(new TextSink(command.commandLine().getOut(), chosen, source.header()));
             return 0;
         }
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            throw new CommandFailure(file + " is not a regular file; leave out --output to write to a pipe");
-        }
-        Path directory = file.toAbsolutePath().resolveSibling("");
-        if (!Files.isDirectory(directory)) throw new CommandFailure("no such directory: " + directory);
-        Path partial = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-        partial.toFile().deleteOnExit();
-        try {
-            try (Writer out = Files.newBufferedWriter(partial)) {
-                export(out);
-            }
-            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(partial);
+        try (var output = new OutputFile(file)) {
+            export(chosen == Format.XLSX
+                    ? new WorkbookSink(output.out(), what(), source.header())
+                    : new TextSink(new OutputStreamWriter(output.out(), UTF_8), chosen, source.header()));
+            output.commit();
         }
         return 0;
     }
 
-    private void export(Writer out) throws InterruptedException, ExecutionException {
-        Format chosen = format != null ? format : String.valueOf(file).endsWith(".jsonl") ? Format.JSONL : Format.CSV;
+    private String what() {
+        return source.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void export(Sink sink) throws IOException, InterruptedException, ExecutionException {
         LedgerClient client = cluster.client();
         // Taken even for a given time: it proves that every shard is past that time, so no entry can still appear.
         Snapshot snapshot = client.snapshot();
@@ -99,14 +96,13 @@ public final class ExportCommand implements Callable<Integer> {
         PrintWriter err = command.commandLine().getErr();
         err.println("as of " + Json.time(time));
 
-        write(out, chosen.header(source.header()), List.of());
         int partitions = snapshot.partitions();
-        try (var progress = new Progress(err, source.name().toLowerCase(Locale.ROOT));
+        try (var progress = new Progress(err, what());
                 ExecutorService readers = Executors.newFixedThreadPool(parallel)) {
             var done = new ExecutorCompletionService<Boolean>(readers);
             IntStream.range(0, partitions)
                     .forEach(partition -> done.submit(() -> source.read(client, partition, partitions, time, rows -> {
-                        write(out, chosen.lines(rows), rows);
+                        write(sink, rows);
                         progress.add(rows.size());
                     }), true));
             try {
@@ -120,14 +116,12 @@ public final class ExportCommand implements Callable<Integer> {
         if (!totals.isEmpty()) {
             throw new CommandFailure("the export sums to " + totals + " instead of zero. Run `payledger verify`");
         }
+        sink.finish();
     }
 
-    private synchronized void write(Writer out, String text, List<? extends Row> rows) {
+    private synchronized void write(Sink sink, List<? extends Row> rows) {
         try {
-            out.write(text);
-            if (out instanceof PrintWriter printer && printer.checkError()) {
-                throw new IOException("cannot write to standard output");
-            }
+            sink.write(rows);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

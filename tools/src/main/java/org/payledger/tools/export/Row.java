@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
-import org.payledger.tools.csv.SpreadsheetCsv;
 
 /** One line of an export. */
 sealed interface Row {
@@ -16,8 +15,8 @@ sealed interface Row {
     /** What this row adds to its currency's total, which must end at zero. */
     BigInteger value();
 
-    /** The row's cells, in the order of its header. */
-    List<String> cells();
+    /** The row's cells, in the order of its header. Each is a String or a BigInteger. */
+    List<?> cells();
 
     /** An account's balance. */
     record OfBalance(String id, String currency, BigInteger balance) implements Row {
@@ -29,8 +28,8 @@ sealed interface Row {
         }
 
         @Override
-        public List<String> cells() {
-            return List.of(SpreadsheetCsv.asText(id), currency, balance.toString());
+        public List<?> cells() {
+            return List.of(id, currency, balance);
         }
     }
 
@@ -46,9 +45,9 @@ sealed interface Row {
         }
 
         @Override
-        public List<String> cells() {
-            return List.of(transaction, type, Json.time(time), SpreadsheetCsv.asText(account), currency,
-                    Long.toString(amount), Objects.requireNonNullElse(payment, ""),
+        public List<?> cells() {
+            return List.of(transaction, type, Json.time(time), account, currency,
+                    value(), Objects.requireNonNullElse(payment, ""),
                     metadata.isEmpty() ? "" : Json.MAPPER.writeValueAsString(metadata));
         }
     }

@@ -57,7 +57,9 @@ class SpreadsheetCsvTest {
     @Test
     void namesWhatItCannotRead() {
         refuses("row_id;amount\na;1.234", "line 2: amount \"1.234\" could have a decimal mark");
-        refuses("row_id,amount\na,1.234", "has more than 2 decimals");
+        refuses("row_id,amount\na,1.230", "ambiguous");
+        refuses("row_id,amount\na,0.234", "has more than 2 decimals");
+        refuses("row_id,amount,name\na,1,\"Ann\nb,2,Bob\n", "line 2: the row is not valid CSV");
         refuses("row_id,amount\na,1.2E+11", "scientific notation");
         refuses("row_id,amount\na,99999999999999999999", "too large");
         refuses("row_id,amount\na,1,50", "more cells than the header");

@@ -1,0 +1,12 @@
+package org.payledger.tools.export;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Where an export's rows go. For one thread at a time. */
+interface Sink {
+    void write(List<? extends Row> rows) throws IOException;
+
+    /** Writes whatever is still held back, once every row has come. */
+    void finish() throws IOException;
+}
