@@ -627,12 +627,27 @@ paths:
     delete:
       operationId: revokeApiKey
       summary: Revoke an API key (admin)
-      description: The last admin key cannot be revoked.
+      description: >-
+        It takes two seconds. Once it has succeeded, no node accepts the key. While a shard has no majority it is 503,
+        though every node that reaches another shard refuses the key. Sending it again gives the same answer. The last
+        admin key that works cannot be revoked.
       parameters:
         - $ref: '#/components/parameters/id'
       responses:
         '200':
           description: The key that was revoked.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ApiKey'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/api_keys/{id}/enable:
+    post:
+      operationId: enableApiKey
+      summary: Turn on an API key that came from a backup (admin)
+      description: A restored key gets 401 until then, since it may have been revoked after the backup.
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: The key, which now works on every node.
           content: {application/json: {schema: {$ref: '#/components/schemas/ApiKey'}}}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -1160,11 +1175,12 @@ components:
         note: {type: string}
     ApiKey:
       type: object
-      required: [id, name, role]
+      required: [id, name, role, enabled]
       properties:
         id: {type: string}
         name: {type: string}
         role: {$ref: '#/components/schemas/Role'}
+        enabled: {type: boolean, description: 'False once it is revoked, and after a restore until it is turned on.'}
         created: {$ref: '#/components/schemas/Time', description: Absent for the key that the cluster began with.}
         secret: {type: string}
     Problem:

@@ -2,6 +2,7 @@ package org.payledger.tools;
 
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.payledger.tools.accounts.AccountCommand;
@@ -10,6 +11,7 @@ import org.payledger.tools.backup.RestoreCommand;
 import org.payledger.tools.bench.BenchCommand;
 import org.payledger.tools.chaos.ChaosCommand;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.LocalPaths;
 import org.payledger.tools.cluster.ClusterCommand;
 import org.payledger.tools.cluster.InitCommand;
 import org.payledger.tools.cluster.NodeCommand;
@@ -80,7 +82,8 @@ public final class Main {
         commands.forEach(line::addSubcommand);
         CommandLine processor = line.getSubcommands().get("processor");
         if (processor != null) processor.addSubcommand(new DrillCommand());
-        return line.setExecutionExceptionHandler(CommandFailure::report)
+        return line.registerConverter(Path.class, LocalPaths::parse)
+                .setExecutionExceptionHandler(CommandFailure::report)
                 .setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false).setUsageHelpAutoWidth(true);
     }
 }

@@ -94,7 +94,7 @@ public final class RowKeys {
         return (account + '\0').getBytes(StandardCharsets.UTF_8);
     }
 
-    static byte[] register(String name) {
+    public static byte[] register(String name) {
         return ('r' + name).getBytes(StandardCharsets.UTF_8);
     }
 

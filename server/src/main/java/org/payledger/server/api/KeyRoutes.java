@@ -1,13 +1,16 @@
 package org.payledger.server.api;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.Secrets;
+import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
@@ -15,7 +18,7 @@ import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
 import tools.jackson.core.JsonGenerator;
 
-/** Creating, listing and revoking API keys. */
+/** Creating, listing, turning on and revoking API keys. */
 final class KeyRoutes {
     private static final int NAME_CHARACTERS = 100;
     private static final Map<Permission, String> ROLES = Map.of(Permission.READ, "read-only", Permission.WRITE,
@@ -34,8 +37,17 @@ final class KeyRoutes {
                 .thenApply(all -> Documents.list(all, (json, key) -> write(json, key, null))));
         routes.post("/v1/api_keys", Permission.ADMIN, this::create);
         routes.delete("/v1/api_keys/{id}", Permission.ADMIN, request -> keys
-                .revoke(request.gateway(), request.parameter())
-                .thenApply(key -> Response.json(200, json -> write(json, key, null))));
+                .revoke(request.gateway(), actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
+        routes.post("/v1/api_keys/{id}/enable", Permission.ADMIN, request -> keys
+                .turnOn(request.gateway(), actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
+    }
+
+    private static String actorOf(Request request) {
+        return Authenticator.keyIn(Objects.requireNonNull(request.header(HttpHeaderNames.AUTHORIZATION)));
+    }
+
+    private static Response answer(ApiKeys.Listed key) {
+        return Response.json(200, json -> write(json, key, null));
     }
 
     private CompletableFuture<Response> create(Request request) {
@@ -47,15 +59,17 @@ final class KeyRoutes {
         String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
         if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
         ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
-        return keys.add(request.gateway(), key).thenApply(
+        return keys.add(request.gateway(), actorOf(request), key).thenApply(
                 kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
     }
 
-    private static void write(JsonGenerator json, ApiKey key, @Nullable String secret) {
+    private static void write(JsonGenerator json, ApiKeys.Listed listed, @Nullable String secret) {
+        ApiKey key = listed.key();
         json.writeStartObject();
         json.writeStringProperty("id", key.id());
         json.writeStringProperty("name", key.name());
         json.writeStringProperty("role", ROLES.get(key.permission()));
+        json.writeBooleanProperty("enabled", listed.on());
         if (key.created() != 0) json.writeStringProperty("created", Times.format(key.created()));
         if (secret != null) json.writeStringProperty("secret", secret);
         json.writeEndObject();

@@ -1,5 +1,6 @@
 package org.payledger.server.auth;
 
+import java.util.HexFormat;
 import org.payledger.server.http.Permission;
 
 /**
@@ -16,7 +17,20 @@ public record ApiKey(String hash, String name, Permission permission, long creat
         return hash.equals(other.hash) && name.equals(other.name) && permission == other.permission;
     }
 
+    /** The digits of its id, as a number. */
+    long number() {
+        return numberOf(hash);
+    }
+
+    static long numberOf(String hash) {
+        return HexFormat.fromHexDigitsToLong(hash, 0, ID_DIGITS);
+    }
+
     public String id() {
+        return idOf(hash);
+    }
+
+    public static String idOf(String hash) {
         return "key_" + hash.substring(0, ID_DIGITS);
     }
 }

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -20,11 +22,16 @@ import org.payledger.server.http.Problem;
 /**
  * The cluster's API keys. They live in a replicated register, and each node checks callers against its own copy, so no
  * request waits for that register's shard. The copy is renewed at intervals, and at once when an unknown key is seen:
- * a new key works everywhere immediately, and a revoked one stops working within one interval.
+ * a new key works everywhere immediately. {@link Revocations} stop a revoked one everywhere.
  */
 public final class ApiKeys implements Authenticator, AutoCloseable {
-    private static final String REGISTER = "api_keys";
-    private static final Copy UNLOADED = new Copy(0, new Register(-1, new byte[0]), Map.of());
+    /** The detail of the 401 that a revoked key gets. */
+    public static final String REVOKED = "the API key in Authorization has been revoked";
+    private static final String REGISTER = KeyTable.REGISTER;
+    private static final Copy UNLOADED = new Copy(0, new Register(-1, new byte[0]), KeyTable.of(Register.UNSET),
+            Map.of());
+    /** How long a node that starts with a saved copy waits for a newer one, before it goes by any shard's revocations. */
+    private static final long FIRST_READ_MILLIS = 1000;
     private static final long POLL_MILLIS = 1000;
     /** Larger clusters poll more slowly, so that the register's shard hears about a hundred reads a second at most. */
     private static final long POLL_MILLIS_PER_SHARD = 30;
@@ -34,13 +41,19 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private static final long PAUSE_MILLIS = 50;
 
     /** @param generation counts this node's copies, since a forced quorum can take the register's version back */
-    private record Copy(long generation, Register register, Map<String, Permission> byHash) {}
+    private record Copy(long generation, Register register, KeyTable table, Map<String, Permission> byHash) {}
+
+    /** A key, and whether it works. */
+    public record Listed(ApiKey key, boolean on) {}
 
     private final ApiKey root;
     private final KeyCache cache;
     private final EventLoop loop;
     private final Gateway gateway;
     private final Supplier<CompletableFuture<String>> trouble;
+    private final Revocations revocations;
+    /** What the shards' lists have named, which the copy may not show yet. */
+    private final Set<Long> revoked = ConcurrentHashMap.newKeySet();
     private volatile Copy copy = UNLOADED;
     private volatile boolean closed;
 
@@ -59,11 +72,16 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         this.cache = new KeyCache(cacheFile);
         this.loop = loop;
         this.gateway = gateway;
+        revocations = new Revocations(loop, gateway, this::noteRevoked);
         cache.load().ifPresent(register -> copy = copyOf(register));
     }
 
     public void start() {
-        loop.execute(this::poll);
+        loop.execute(() -> {
+            renew().thenApply(_ -> true).completeOnTimeout(false, FIRST_READ_MILLIS, TimeUnit.MILLISECONDS)
+                    .whenCompleteAsync((_, _) -> revocations.run(), loop);
+            poll();
+        });
     }
 
     /** Until it is, not even the root key works here: it may have been revoked. */
@@ -82,7 +100,28 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     }
 
     @Override
+    public boolean isCurrent() {
+        return revocations.isLeased();
+    }
+
+    @Override
     public CompletableFuture<?> lookFor(String key) {
+        if (permissionOf(key) != Permission.PUBLIC) return revocations.confirm().thenRun(() -> explainRefusal(key));
+        return lookForUnknown(key).thenRun(() -> explainRefusal(key));
+    }
+
+    private void explainRefusal(String key) {
+        String hash = Secrets.hash(key);
+        KeyTable table = copy.table();
+        if (table.revoked().contains(hash) || revoked.contains(ApiKey.numberOf(hash)))
+            throw Problem.unauthorized(REVOKED);
+        if (table.off().contains(hash)) {
+            throw Problem.unauthorized("the API key in Authorization came from a backup, and is off until an admin"
+                    + " turns it on");
+        }
+    }
+
+    private CompletableFuture<?> lookForUnknown(String key) {
         boolean isRoot = Secrets.hash(key).equals(root.hash());
         if (!Secrets.looksLikeApiKey(key) && !isRoot) return CompletableFuture.completedFuture(true);
         var renewed = CompletableFuture.supplyAsync(this::renew, loop).thenCompose(read -> read);
@@ -93,38 +132,66 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         }));
     }
 
-    public CompletableFuture<List<ApiKey>> list(Gateway caller) {
-        return caller.register(REGISTER).thenApply(register -> KeyTable.of(register).live(root));
+    public CompletableFuture<List<Listed>> list(Gateway caller) {
+        return caller.register(REGISTER).thenApply(KeyTable::of).thenApply(
+                table -> table.live(root).stream().map(key -> new Listed(key, table.isOn(key))).toList());
     }
 
-    /** Completes with the key as it is kept, which an earlier attempt may have created. */
-    public CompletableFuture<ApiKey> add(Gateway caller, ApiKey key) {
-        return change(caller, table -> table.with(key, root)).thenApply(
-                written -> KeyTable.of(written).created().stream().filter(key::isSameAs).findAny().orElseThrow());
+    /**
+     * Completes with the key as it is kept, which an earlier attempt may have created.
+     *
+     * @param actor the secret of the admin key that asks, here and in the other changes
+     */
+    public CompletableFuture<Listed> add(Gateway caller, String actor, ApiKey key) {
+        return change(caller, actor, table -> table.with(key, root)).thenApply(written -> listed(written, key.id()));
     }
 
-    public CompletableFuture<ApiKey> revoke(Gateway caller, String id) {
-        return list(caller).thenCompose(live -> {
-            ApiKey key = live.stream().filter(candidate -> candidate.id().equals(id)).findAny()
-                    .orElseThrow(() -> new Problem(404, "api_key_not_found", "no live API key has this id"));
-            return change(caller, table -> table.without(key, root)).thenApply(_ -> key);
-        });
+    public CompletableFuture<Listed> turnOn(Gateway caller, String actor, String id) {
+        return change(caller, actor, table -> table.turningOn(
+                table.find(id, root).filter(table.live(root)::contains).orElseThrow(ApiKeys::notFound)))
+                .thenApply(written -> listed(written, id));
+    }
+
+    /** Completes once no node accepts the key. Doing it again gives the same answer. */
+    public CompletableFuture<Listed> revoke(Gateway caller, String actor, String id) {
+        return change(caller, actor, table -> table.without(listed(table, id).key, root))
+                .thenApply(written -> listed(written, id))
+                .thenCompose(gone -> revocations.publish(caller, gone.key).thenApply(_ -> gone));
     }
 
     @Override
     public synchronized void close() {
         closed = true;
+        revocations.close();
         cache.close();
     }
 
-    /** The edit must be idempotent, since a write that seems to have lost a race may have been delivered twice. */
-    private CompletableFuture<Register> change(Gateway caller, UnaryOperator<KeyTable> edit) {
+    private Listed listed(KeyTable table, String id) {
+        return table.find(id, root).map(key -> new Listed(key, table.isOn(key))).orElseThrow(ApiKeys::notFound);
+    }
+
+    private static Problem notFound() {
+        return new Problem(404, "api_key_not_found", "no live API key has this id");
+    }
+
+    /**
+     * The actor is judged by the very table that is replaced, so a key that has been revoked changes nothing. The edit
+     * must be idempotent, since a write that seems to have lost a race may have been delivered twice.
+     */
+    private CompletableFuture<KeyTable> change(Gateway caller, String actor, UnaryOperator<KeyTable> edit) {
         Copy before = copy;
-        return caller.register(REGISTER).thenCompose(
-                read -> caller.compareAndSet(REGISTER, read.version(), edit.apply(KeyTable.of(read)).encode()))
-                .thenCompose(written -> written.isPresent()
-                        ? CompletableFuture.completedFuture(adopt(written.get(), before))
-                        : change(caller, edit));
+        return caller.register(REGISTER).thenCompose(read -> {
+            KeyTable table = KeyTable.of(adopt(read, before));
+            KeyTable edited = edit.apply(table);
+            if (edited.equals(table)) return CompletableFuture.completedFuture(table);
+            if (table.working(root).stream().map(ApiKey::hash).noneMatch(Secrets.hash(actor)::equals))
+                throw Problem.unauthorized(REVOKED);
+            Copy held = copy;
+            return caller.compareAndSet(REGISTER, read.version(), edited.encode())
+                    .thenCompose(written -> written.isPresent()
+                            ? CompletableFuture.completedFuture(KeyTable.of(adopt(written.get(), held)))
+                            : change(caller, actor, edit));
+        });
     }
 
     private void poll() {
@@ -173,8 +240,14 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         return register;
     }
 
+    private synchronized void noteRevoked(List<Long> numbers) {
+        if (revoked.addAll(numbers) && loaded()) copy = copyOf(copy.register());
+    }
+
     private Copy copyOf(Register register) {
-        return new Copy(copy.generation() + 1, register, KeyTable.of(register).live(root).stream()
+        KeyTable table = KeyTable.of(register);
+        return new Copy(copy.generation() + 1, register, table, table.working(root).stream()
+                .filter(key -> !revoked.contains(key.number()))
                 .collect(Collectors.toUnmodifiableMap(ApiKey::hash, ApiKey::permission)));
     }
 }

@@ -2,8 +2,11 @@ package org.payledger.server.auth;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -14,29 +17,62 @@ import org.payledger.server.http.Problem;
  *
  * @param revoked the hashes of the root key, if it is revoked, and of the latest others, which a late copy of a request
  *        must not create again
+ * @param off the hashes of the keys that came from a backup, and that no admin has turned on since
+ * @param retired the latest revoked keys, so that a repeated revocation gets the first one's answer
  */
-record KeyTable(int format, List<ApiKey> created, List<String> revoked) {
-    private static final int FORMAT = 1;
-    private static final int MAX_KEYS = 1000;
-    private static final Codec<KeyTable> CODEC = Codec.of(KeyTable.class);
+public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> off, List<ApiKey> retired) {
+    /** The name of the register that holds the table, on shard 0. */
+    public static final String REGISTER = "api_keys";
+    static final int MAX_KEYS = 1000;
+    private static final int FORMAT = 2;
+    private static final Codec<First> FIRST = Codec.of(First.class);
+    private static final Codec<Second> SECOND = Codec.of(Second.class);
 
-    KeyTable {
-        if (format != FORMAT)
-            throw new IllegalArgumentException("API keys in format " + format + " need a later release");
+    private record First(int format, List<ApiKey> created, List<String> revoked) {}
+
+    /** Follows from format 2. */
+    private record Second(List<String> off, List<ApiKey> retired) {}
+
+    public static KeyTable of(Register register) {
+        if (register.version() == 0) return new KeyTable(List.of(), List.of(), List.of(), List.of());
+        Decoder in = new Decoder(register.value());
+        First first = FIRST.read(in);
+        if (first.format > FORMAT)
+            throw new IllegalArgumentException("API keys in format " + first.format + " need a later release");
+        Second second = first.format == 1 ? new Second(List.of(), List.of()) : SECOND.read(in);
+        return new KeyTable(first.created, first.revoked, second.off, second.retired);
     }
 
-    static KeyTable of(Register register) {
-        return register.version() == 0 ? new KeyTable(FORMAT, List.of(), List.of()) : CODEC.decode(register.value());
+    public byte[] encode() {
+        Encoder out = new Encoder(256);
+        FIRST.write(out, new First(FORMAT, created, revoked));
+        SECOND.write(out, new Second(off, retired));
+        return out.take();
     }
 
-    byte[] encode() {
-        return CODEC.encode(this);
+    /** A backup cannot know which of its keys were revoked after it was taken, so none is trusted. */
+    public KeyTable restored() {
+        return new KeyTable(created, revoked, created.stream().map(ApiKey::hash).toList(), retired);
     }
 
+    /** The keys that have not been revoked, whether on or off. */
     List<ApiKey> live(ApiKey root) {
         return revoked.contains(root.hash())
                 ? created
                 : Stream.concat(Stream.of(root), created.stream()).toList();
+    }
+
+    List<ApiKey> working(ApiKey root) {
+        return live(root).stream().filter(this::isOn).toList();
+    }
+
+    boolean isOn(ApiKey key) {
+        return !off.contains(key.hash()) && !revoked.contains(key.hash());
+    }
+
+    /** Finds a key that is live or was lately revoked. */
+    Optional<ApiKey> find(String id, ApiKey root) {
+        return Stream.concat(live(root).stream(), retired.stream()).filter(key -> key.id().equals(id)).findFirst();
     }
 
     /** Adds a key, unless an earlier attempt has. */
@@ -48,18 +84,26 @@ record KeyTable(int format, List<ApiKey> created, List<String> revoked) {
         if (created.size() >= MAX_KEYS) {
             throw new Problem(422, "too_many_api_keys", "there may be at most " + MAX_KEYS + " API keys");
         }
-        return new KeyTable(format, Stream.concat(created.stream(), Stream.of(key)).toList(), revoked);
+        return new KeyTable(Stream.concat(created.stream(), Stream.of(key)).toList(), revoked, off, retired);
+    }
+
+    KeyTable turningOn(ApiKey key) {
+        return new KeyTable(created, revoked, offBut(key), retired);
     }
 
     KeyTable without(ApiKey key, ApiKey root) {
-        List<ApiKey> live = live(root);
-        if (!live.contains(key)) return this;
-        if (live.stream().noneMatch(other -> !other.equals(key) && other.permission() == Permission.ADMIN)) {
+        if (!live(root).contains(key)) return this;
+        if (working(root).stream().noneMatch(other -> !other.equals(key) && other.permission() == Permission.ADMIN)) {
             throw new Problem(422, "last_admin_key", "create another admin key before revoking this one");
         }
         List<String> hashes = new ArrayList<>(revoked);
         hashes.add(key.hash());
         if (hashes.size() > MAX_KEYS) hashes.remove(hashes.getFirst().equals(root.hash()) ? 1 : 0);
-        return new KeyTable(format, created.stream().filter(other -> !other.equals(key)).toList(), hashes);
+        return new KeyTable(created.stream().filter(other -> !other.equals(key)).toList(), hashes, offBut(key),
+                Stream.concat(Stream.of(key), retired.stream()).limit(MAX_KEYS).toList());
+    }
+
+    private List<String> offBut(ApiKey key) {
+        return off.stream().filter(hash -> !hash.equals(key.hash())).toList();
     }
 }

@@ -12,12 +12,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
 import org.payledger.server.http.Route;
+import org.payledger.server.http.Routes;
 import org.payledger.server.http.Wire.Answer;
 
 @Timeout(30)
+@Execution(ExecutionMode.CONCURRENT)
 class ApiKeysTest {
     private final MemoryLedger ledger = new MemoryLedger(2);
 
@@ -79,7 +84,7 @@ class ApiKeysTest {
     }
 
     @Test
-    void aNewKeyWorksEverywhereAtOnceAndARevokedOneSoonStops() throws InterruptedException {
+    void aNewKeyWorksEverywhereAtOnceAndARevokedOneNowhere() {
         try (TestNode first = new TestNode(ledger, here); TestNode second = new TestNode(ledger, there)) {
             assertThat(status(second, Secrets.newApiKey())).isEqualTo(401);
             Answer key = create(first, "read-only");
@@ -88,9 +93,44 @@ class ApiKeysTest {
             assertThat(status(second, key.text("secret"))).isEqualTo(200);
             first.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY));
             assertThat(status(first, key.text("secret"))).isEqualTo(401);
-            while (status(second, key.text("secret")) != 401) {
-                Thread.sleep(20);
-            }
+            assertThat(status(second, key.text("secret"))).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aNodeThatWasAwayChecksBeforeItTrustsItsKeysAndNeedsNoParticularShardForThat() {
+        MemoryLedger distant = ledger.seenFromElsewhere();
+        Routes routes = new Routes();
+        routes.get("/v1/cluster", Permission.READ, _ -> {
+            throw Problem.invalid("it was reached");
+        });
+        try (TestNode near = new TestNode(ledger, here); TestNode away = new TestNode(distant, there, routes)) {
+            Answer key = create(near.withAccounts(), "admin");
+            String secret = key.text("secret");
+            assertThat(status(away, secret)).isEqualTo(200);
+            distant.down().addAll(List.of(0, 1));
+            assertThat(near.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY)).status())
+                    .isEqualTo(200);
+            assertThat(status(away, secret)).isEqualTo(503);
+            assertThat(away.get("/v1/cluster").text("detail")).isEqualTo("it was reached");
+            distant.down().remove(1);
+            assertThat(List.of(status(away, secret), status(away, ROOT_KEY))).containsExactly(401, 200);
+        }
+    }
+
+    /** The other node's lease has not run out, as the revocation is not acknowledged while a shard is down. */
+    @Test
+    void aChangeToTheKeysIsAuthorizedWhereItCommits() {
+        MemoryLedger partial = ledger.seenFromElsewhere();
+        try (TestNode first = new TestNode(partial, here); TestNode second = new TestNode(ledger, there)) {
+            Answer key = create(first, "admin");
+            assertThat(status(second, key.text("secret"))).isEqualTo(200);
+            partial.down().add(1);
+            assertThat(first.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY)).status())
+                    .isEqualTo(503);
+            assertThat(second.call("POST", "/v1/api_keys", "{'name':'x','role':'admin'}", bearer(key.text("secret")))
+                    .status()).isEqualTo(401);
+            assertThat(second.get("/v1/api_keys").json().path("data")).hasSize(1);
         }
     }
 
@@ -135,8 +175,11 @@ class ApiKeysTest {
             String root = "/v1/api_keys/" + node.get("/v1/api_keys").json().at("/data/0/id").asString();
             assertThat(node.call("DELETE", root, "", bearer(ROOT_KEY)).text("code")).isEqualTo("last_admin_key");
             String admin = create(node, "admin").text("secret");
-            assertThat(node.call("DELETE", root, "", bearer(admin)).status()).isEqualTo(200);
-            assertThat(node.call("DELETE", root, "", bearer(admin)).status()).isEqualTo(404);
+            Answer first = node.call("DELETE", root, "", bearer(admin));
+            assertThat(first.status()).isEqualTo(200);
+            assertThat(node.call("DELETE", root, "", bearer(admin)).json()).as("a retry").isEqualTo(first.json());
+            assertThat(node.call("POST", root + "/enable", "", bearer(admin)).status()).isEqualTo(404);
+            assertThat(node.call("DELETE", root + "0", "", bearer(admin)).status()).isEqualTo(404);
         }
         try (TestNode emptied = new TestNode(ledger, there)) {
             assertThat(status(emptied, ROOT_KEY)).isEqualTo(401);

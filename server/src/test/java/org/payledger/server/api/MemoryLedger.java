@@ -22,7 +22,7 @@ import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 
 /** Real shards with no consensus or network. */
-public final class MemoryLedger {
+public class MemoryLedger {
     public static final LedgerRules RULES = LedgerRules.defaults(42);
 
     private final SlotMap slots;
@@ -40,6 +40,17 @@ public final class MemoryLedger {
         shards = IntStream.range(0, shardCount)
                 .mapToObj(i -> stores.apply(i).stream().map(store -> new Shard(i, RULES, slots, store)).toList())
                 .toList();
+    }
+
+    /** The same shards, for a node that has its own set of those that it cannot reach. */
+    MemoryLedger seenFromElsewhere() {
+        MemoryLedger origin = this;
+        return new MemoryLedger(slots.shards()) {
+            @Override
+            synchronized byte[] handle(int number, ShardPort.Access access, byte[] frame) {
+                return origin.handle(number, access, frame);
+            }
+        };
     }
 
     /** Moves the clock forward. */
@@ -76,8 +87,12 @@ public final class MemoryLedger {
         }, RULES, () -> slots);
     }
 
-    private synchronized byte[] deliver(int number, ShardPort.Access access, byte[] frame) {
+    private byte[] deliver(int number, ShardPort.Access access, byte[] frame) {
         if (down.contains(number)) throw new Unavailable("shard " + number + " is down", false);
+        return handle(number, access, frame);
+    }
+
+    synchronized byte[] handle(int number, ShardPort.Access access, byte[] frame) {
         if (access == ShardPort.Access.READ) return shards.get(number).getFirst().read(frame);
         long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + aheadMicros;
         byte[] reply = {};

@@ -3,7 +3,6 @@ package org.payledger.tools.backup;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
@@ -28,7 +27,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but the newest N. Default: keep all")
     private @Nullable Integer keep;
 
-    @Option(names = "--verify", description = "Read the files that are already there too, and replace damaged ones.")
+    @Option(names = "--verify", description = "Also check the earlier backups that are kept, and fail if one is damaged.")
     private boolean verify;
 
     @Mixin
@@ -43,19 +42,19 @@ public final class BackupCommand implements Callable<Integer> {
         LedgerClient ledger = cluster.client();
         Vault vault = new Vault(to);
         try (FileChannel _ = vault.lock(); CutClient client = new CutClient(cluster)) {
-            List<Path> earlier = vault.backups();
-            Backup previous = earlier.isEmpty() ? null : Vault.read(earlier.getLast());
+            Backup previous = vault.newestReadable(output.err()::println);
             Backup backup;
             long copiedBytes;
             try (Progress progress = new Progress(output.err(), "bytes")) {
-                backup = new BackupRun(ledger, new ShardCopier(client, vault, verify, progress::add), previous,
+                backup = new BackupRun(ledger, new ShardCopier(client, vault, progress::add), previous,
                         output.err()::println).take();
                 copiedBytes = progress.count();
             }
             Path file = vault.add(backup);
             output.fields(new Report(file.toString(), Times.format(backup.timeMicros()), backup.shards().size(),
                     bytesOf(vault, backup), copiedBytes));
-            if (keep != null) vault.prune(keep);
+            if (keep != null) vault.prune(keep, output.err()::println);
+            if (verify) vault.verifyAll();
         }
         return 0;
     }

@@ -98,7 +98,7 @@ final class BackupRun {
     }
 
     private ClusterMap map() {
-        return ConfigFiles.MAPPER.treeToValue(ledger.get("/v1/cluster"), ClusterMap.class);
+        return ConfigFiles.MAPPER.treeToValue(ledger.get("/v1/cluster", "placements"), ClusterMap.class);
     }
 
     private String sourceOf(ClusterMap map, int shard) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.api.Times;
+import org.payledger.server.backup.RestoredShard;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -56,10 +57,15 @@ public final class RestoreCommand implements Callable<Integer> {
         ClusterMap map;
         try (Progress progress = new Progress(spec.commandLine().getErr(), "bytes")) {
             map = directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites),
-                    (shard, into) -> copy(vault, backup.shards().get(shard), into, progress));
+                    (shard, into) -> {
+                        copy(vault, backup.shards().get(shard), into, progress);
+                        RestoredShard.prepare(shard, into);
+                    });
         }
         spec.commandLine().getOut().println("Restored the ledger as of " + Times.format(backup.timeMicros()) + ".");
         InitCommand.report(spec.commandLine().getOut(), directory, map, nodes.security());
+        spec.commandLine().getOut().println("The backup's API keys are off, since any may have been revoked after it."
+                + " Review them with `payledger keys list`, and turn each on with `payledger keys enable ID`.");
         return 0;
     }
 

@@ -2,6 +2,7 @@ package org.payledger.tools.backup;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,14 +23,13 @@ import org.payledger.tools.backup.CutClient.NodeFailure;
 /**
  * Brings cuts into a vault. A file gets its name there only once it has been checked and synced.
  *
- * @param reread whether files that the vault has are checked again, and not just measured
  * @param copied told of each part's bytes, on any thread
  */
-record ShardCopier(CutClient client, Vault vault, boolean reread, LongConsumer copied) {
+record ShardCopier(CutClient client, Vault vault, LongConsumer copied) {
     private static final int PARTS_AHEAD = 4;
     private static final Duration POLL = Duration.ofMillis(100);
 
-    /** Waits for a cut that has been asked for, and copies the files that the vault lacks. */
+    /** Waits for a cut that has been asked for, and copies the files of which the vault has no sound copy. */
     Backup.Part copy(String node, int shard, long timeMicros, Duration patience)
             throws IOException, NodeFailure, InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
@@ -60,11 +60,12 @@ record ShardCopier(CutClient client, Vault vault, boolean reread, LongConsumer c
 
     private boolean isHeld(CheckpointFiles files, String name) throws IOException {
         Path file = vault.files().resolve(name);
-        if (Files.notExists(file) || Files.size(file) != files.bytesOf(name)) return false;
         try {
-            if (reread) files.verify(name, file);
+            files.verify(name, file);
+            // Whoever put it here may not have synced it.
+            Disk.sync(file);
             return true;
-        } catch (DamagedStore _) {
+        } catch (DamagedStore | UncheckedIOException _) {
             return false;
         }
     }

@@ -14,7 +14,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 import org.payledger.storage.lsm.CheckpointFiles;
@@ -57,6 +60,36 @@ record Vault(Path root) {
         return Disk.list(root).stream().filter(Vault::isBackup).toList();
     }
 
+    /** A damaged backup must not prevent a sound one. */
+    @Nullable
+    Backup newestReadable(Consumer<String> warn) throws IOException {
+        for (Path file : backups().reversed()) {
+            try {
+                return read(file);
+            } catch (DamagedStore e) {
+                warn.accept("An earlier backup cannot be restored: " + e.getMessage());
+            }
+        }
+        return null;
+    }
+
+    /** Reads every file of every backup, each once. */
+    void verifyAll() throws IOException {
+        Set<String> sound = new HashSet<>();
+        for (Path file : backups()) {
+            try {
+                for (Backup.Part part : read(file).shards()) {
+                    CheckpointFiles cut = filesOf(part);
+                    for (String name : cut.names()) {
+                        if (sound.add(name)) cut.verify(name, files().resolve(name));
+                    }
+                }
+            } catch (DamagedStore e) {
+                throw new CommandFailure(file + " cannot be restored: " + e.getMessage());
+            }
+        }
+    }
+
     static boolean isBackup(Path file) {
         return file.toString().endsWith(SUFFIX);
     }
@@ -78,21 +111,27 @@ record Vault(Path root) {
     }
 
     /** Deletes all but the newest backups, and then every file that no backup needs. */
-    void prune(int keep) throws IOException {
+    void prune(int keep, Consumer<String> warn) throws IOException {
         List<Path> all = backups();
         List<Path> kept = all.subList(Math.max(0, all.size() - keep), all.size());
         Set<String> needed = new HashSet<>();
+        boolean known = true;
         for (Path file : kept) {
-            for (Backup.Part part : read(file).shards()) {
-                needed.add(part.manifest());
-                needed.addAll(filesOf(part).names());
+            try {
+                for (Backup.Part part : read(file).shards()) {
+                    needed.add(part.manifest());
+                    needed.addAll(filesOf(part).names());
+                }
+            } catch (DamagedStore e) {
+                warn.accept(file + " is damaged, so no shared file is deleted while it is kept: " + e.getMessage());
+                known = false;
             }
         }
         for (Path file : all.subList(0, all.size() - kept.size()))
             Files.delete(file);
         Disk.sync(root);
         for (Path file : Disk.list(files())) {
-            if (!needed.contains(file.getFileName().toString())) Files.delete(file);
+            if (known && !needed.contains(file.getFileName().toString())) Files.delete(file);
         }
     }
 }

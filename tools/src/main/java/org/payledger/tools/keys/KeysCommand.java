@@ -3,6 +3,11 @@ package org.payledger.tools.keys;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import org.payledger.client.LedgerException;
+import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.ApiKeys;
+import org.payledger.server.auth.Secrets;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.Output;
 import picocli.CommandLine.Command;
@@ -12,9 +17,12 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger keys}. */
-@Command(name = "keys", description = "Create, list and revoke API keys. Needs an admin key.")
+@Command(name = "keys", description = "Create, list, enable and revoke API keys. Needs an admin key.")
 public final class KeysCommand {
     private static final String PATH = "/v1/api_keys";
+    private static final String ID = "As listed: key_ and 16 digits.";
+
+    private record Revoked(String id, boolean enabled) {}
 
     @Command(description = "Create a key and print its secret, which cannot be shown again.")
     void create(@Parameters(paramLabel = "NAME", description = "Who or what will hold it.") String name,
@@ -23,16 +31,33 @@ public final class KeysCommand {
         output.fields(cluster.client().createApiKey(name, role));
     }
 
-    @Command(description = "List the keys that work.")
+    @Command(description = "List the keys that have not been revoked.")
     void list(@Mixin ClusterOptions cluster, @Mixin Output output) {
-        JsonNode keys = cluster.client().get(PATH).required("data");
-        List<String> columns = List.of("id", "role", "created", "name");
+        JsonNode keys = cluster.client().get(PATH, "data").required("data");
+        List<String> columns = List.of("id", "role", "enabled", "created", "name");
         output.table(columns, keys.valueStream().map(key -> columns.stream().map(key::path).toList()).toList(), keys);
     }
 
-    @Command(description = "Revoke a key. Every node refuses it within seconds.")
-    void revoke(@Parameters(paramLabel = "ID", description = "As listed: key_ and 16 digits.") String id,
-            @Mixin ClusterOptions cluster, @Mixin Output output) {
-        output.fields(cluster.client().delete(PATH + "/" + URLEncoder.encode(id, StandardCharsets.UTF_8)));
+    @Command(description = "Turn on a key that came from a backup. Make sure that it was not revoked since.")
+    void enable(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin ClusterOptions cluster,
+            @Mixin Output output) {
+        output.fields(cluster.client().post(pathOf(id) + "/enable", Map.of(), "id", "role"));
+    }
+
+    @Command(description = "Revoke a key. When this ends, every node refuses it.")
+    void revoke(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin ClusterOptions cluster,
+            @Mixin Output output) {
+        try {
+            output.fields(cluster.client().delete(pathOf(id), "id", "role"));
+        } catch (LedgerException e) {
+            // A key that revokes itself cannot send the request again if the first answer is lost.
+            boolean own = id.equals(ApiKey.idOf(Secrets.hash(cluster.apiKey())));
+            if (!own || !e.problem().detail().contains(ApiKeys.REVOKED)) throw e;
+            output.fields(new Revoked(id, false));
+        }
+    }
+
+    private static String pathOf(String id) {
+        return PATH + "/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
     }
 }

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
@@ -100,7 +102,7 @@ class BackupTest {
 
             JsonNode first = backUp(old);
             assertThat(first.get("copied_bytes").asLong()).isGreaterThanOrEqualTo(first.get("bytes").asLong());
-            damageIsRefusedByRestoreAndRepairedByVerify(old);
+            damageIsRefusedByRestoreAndRepairedByTheNextBackup(old);
             old.nodes().kill(1);
             asOf = Instant.parse(backUp(old, "--keep", "1").get("as_of").asString());
             stop.set(true);
@@ -145,7 +147,7 @@ class BackupTest {
         assertThat(refused.err()).contains("use another directory");
     }
 
-    private void damageIsRefusedByRestoreAndRepairedByVerify(TestCluster cluster) throws IOException {
+    private void damageIsRefusedByRestoreAndRepairedByTheNextBackup(TestCluster cluster) throws IOException {
         Backup first = Vault.read(vault().backups().getFirst());
         Path file = vault().filesOf(first.shards().getFirst()).names().stream()
                 .filter(name -> name.startsWith("claims"))
@@ -165,10 +167,30 @@ class BackupTest {
                 sound.put(other, other.toFile().lastModified());
             }
         }
-        backUp(cluster, "--verify");
+        backUp(cluster);
         assertThat(file).hasBinaryContent(intact);
         assertThat(sound).as("files that are not copied again")
                 .allSatisfy((other, time) -> assertThat(other.toFile().lastModified()).isEqualTo(time));
+
+        Path newest = vault().backups().getLast();
+        Files.writeString(newest, "rot");
+        TestCluster.Run checked = TestCluster.command("backup", "--verify", "--keep", "2", "--to",
+                vault().root().toString(), "--dir", cluster.nodes().root().toString());
+        assertThat(checked.status()).isEqualTo(1);
+        assertThat(checked.err()).contains(newest + " cannot be restored");
+        assertThat(vault().backups()).as("the new backup is made all the same").hasSize(2).startsWith(newest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://bucket/x", "S3://bucket", "gs://b/x", "https://host/x", "file:///tmp/x", "s3:bucket",
+            "me@host:backups", "10.0.0.1:/backups", "~/backups", ""})
+    void aPlaceThatIsNoLocalPathIsRefused(String place) {
+        for (TestCluster.Run run : List.of(TestCluster.command("backup", "--to", place),
+                TestCluster.command("restore", "--from", place, "127.0.0.1:1"),
+                TestCluster.command("restore", "--from", root.toString(), "--dir", place, "127.0.0.1:1"))) {
+            assertThat(run.status()).isEqualTo(2);
+            assertThat(run.err()).contains("Invalid value for option").contains("path");
+        }
     }
 
     @Test

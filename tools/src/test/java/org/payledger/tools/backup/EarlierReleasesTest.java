@@ -24,6 +24,8 @@ import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
 import org.payledger.client.model.Balance;
 import org.payledger.client.model.Payment;
+import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.Secrets;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cluster.LocalCluster;
@@ -59,7 +61,8 @@ class EarlierReleasesTest {
             assertHolds(urls, archive.apiKey(), archive);
             assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             LedgerClient admin = client(urls, cluster.apiKey());
-            while (!admin.get("/v1/status").path("problems").isEmpty())
+            while (admin.get("/v1/status").path("shards").valueStream()
+                    .anyMatch(shard -> shard.path("caught_up").size() < urls.size()))
                 Thread.sleep(100);
             TestCluster.Run verified = TestCluster.command("verify", "--url", urls.getFirst().toString(), "--dir",
                     cluster.root().toString());
@@ -77,9 +80,23 @@ class EarlierReleasesTest {
                 root.resolve("restored").toString(), "127.0.0.1:" + LocalCluster.freePorts(2)).status()).isZero();
         try (TestCluster cluster = TestCluster.start(root.resolve("restored"))) {
             assertHolds(cluster.nodes().urls(), cluster.nodes().apiKey(), archive);
-            assertThat(statusOf(cluster.nodes().urls(), archive.revokedApiKey())).isEqualTo(401);
+            List<URI> urls = cluster.nodes().urls();
+            assertThat(statusOf(urls, archive.apiKey())).as("it may have been revoked after the backup").isEqualTo(401);
+            assertThat(cluster.run("keys", "list")).containsPattern("read-write +false");
+            cluster.run("keys", "enable", ApiKey.idOf(Secrets.hash(archive.apiKey())));
+            assertThat(statusOf(urls, archive.apiKey())).isEqualTo(400);
+            assertThat(statusOf(urls, archive.revokedApiKey())).isEqualTo(401);
             cluster.run("verify");
+            aKeyThatRevokesItselfMayDoSoAgain(cluster);
         }
+    }
+
+    /** The second attempt stands for the retry after a lost answer. */
+    private static void aKeyThatRevokesItselfMayDoSoAgain(TestCluster cluster) {
+        cluster.run("keys", "create", "successor", "--role", "admin");
+        String own = ApiKey.idOf(Secrets.hash(cluster.nodes().apiKey()));
+        assertThat(cluster.run("keys", "revoke", own)).contains(own);
+        assertThat(cluster.run("keys", "revoke", own)).contains(own);
     }
 
     /** The recorded ports may be taken, so the nodes listen elsewhere and are told where to dial each other. */

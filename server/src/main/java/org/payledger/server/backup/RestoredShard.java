@@ -1,0 +1,44 @@
+package org.payledger.server.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.auth.KeyTable;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+
+/** Turns a backup's cut into the first state of a restored shard, before any node has seen it. */
+public final class RestoredShard {
+    private static final long MEMORY_BYTES = 32 << 20;
+    private static final Codec<Register> REGISTER = Codec.of(Register.class);
+
+    private RestoredShard() {}
+
+    /** Rewrites a checkpoint's directory. It works beside it. */
+    public static void prepare(int shard, Path checkpoint) throws IOException {
+        if (shard != 0) return;
+        Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
+        try (Storage storage = Storage.create(MEMORY_BYTES); DurableStore store = storage.open(work)) {
+            store.restore(checkpoint);
+            turnApiKeysOff(store);
+            Disk.deleteTree(checkpoint);
+            store.export(checkpoint).join();
+        } finally {
+            Disk.deleteTree(work);
+        }
+    }
+
+    private static void turnApiKeysOff(Store store) {
+        byte[] key = RowKeys.register(KeyTable.REGISTER);
+        byte[] row = store.get(Table.REGISTERS, key);
+        if (row == null) return;
+        Register keys = REGISTER.decode(row);
+        store.put(Table.REGISTERS, key,
+                REGISTER.encode(new Register(keys.version() + 1, KeyTable.of(keys).restored().encode())));
+    }
+}

@@ -1,0 +1,25 @@
+package org.payledger.tools.cli;
+
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import picocli.CommandLine.TypeConversionException;
+
+/** Reads every path on the command line, so that none that means another place makes a local folder of that name. */
+public final class LocalPaths {
+    /** A URL, or a host's or a storage service's name and a colon, as scp and rclone take them. */
+    private static final Pattern REMOTE = Pattern.compile("[\\w.+@-]+:(/.*)?|([\\w.-]+@)?[A-Za-z][A-Za-z0-9.]*:.*",
+            Pattern.DOTALL);
+
+    private LocalPaths() {}
+
+    public static Path parse(String text) {
+        if (REMOTE.matcher(text.strip()).matches()) {
+            throw new TypeConversionException("'" + text + "' names another machine or a service, and only local paths"
+                    + " are supported. For a local one of that name, start it with ./");
+        }
+        if (text.isEmpty()) throw new TypeConversionException("the path is empty");
+        if (text.equals("~") || text.startsWith("~/"))
+            throw new TypeConversionException("the shell did not expand the ~ in '" + text + "': give the whole path");
+        return Path.of(text);
+    }
+}
