@@ -12,7 +12,7 @@ const PAGES_BY_PREFIX = { pay: paymentPage, hold: holdPage, trf: transactionPage
 let current = new AbortController();
 
 async function findPage(query) {
-  const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32}$/.exec(query)?.[1];
+  const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32,48}$/.exec(query)?.[1];
   if (prefix) return PAGES_BY_PREFIX[prefix](query);
   const unlessAbsent = error => { if (error.status !== 404 && error.status !== 400) throw error; };
   const page = await accountPage(query).catch(unlessAbsent);

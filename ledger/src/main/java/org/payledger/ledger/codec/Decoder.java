@@ -70,6 +70,11 @@ public final class Decoder {
         throw new MalformedException("a varint of more than ten bytes");
     }
 
+    /** Reads a record's {@link Added} component, given its first one as that was written. */
+    public long readAdded(long first) {
+        return first < 0 ? readFixed() : 0;
+    }
+
     public long readFixed() {
         return (long) Encoder.LONGS.get(bytes, skip(Long.BYTES));
     }

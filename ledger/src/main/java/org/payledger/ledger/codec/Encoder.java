@@ -73,6 +73,12 @@ public final class Encoder {
         size = at + 1;
     }
 
+    /** Writes a record's first component and its {@link Added} one. */
+    public void writeWithAdded(long first, long added) {
+        writeLong(added == 0 ? first : ~first);
+        if (added != 0) writeFixed(added);
+    }
+
     public void writeFixed(long value) {
         reserve(Long.BYTES);
         LONGS.set(bytes, size, value);

@@ -5,6 +5,7 @@ import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
@@ -53,6 +54,8 @@ final class RecordCoders {
     private final ClassDesc generated;
     private final List<Part> parts = new ArrayList<>();
     private final List<Coder> coders = new ArrayList<>();
+    /** Whether the last part is {@link Added}, and so is written with the first. */
+    private final boolean extended;
 
     private RecordCoders(Class<?> type) {
         target = describe(type);
@@ -63,6 +66,7 @@ final class RecordCoders {
             if (scalar == null) coders.add(Coders.of(component.getAnnotatedType()));
             parts.add(new Part(component.getName(), describe(component.getType()), scalar));
         }
+        extended = !parts.isEmpty() && type.getRecordComponents()[parts.size() - 1].isAnnotationPresent(Added.class);
     }
 
     /** The class is the record's nestmate, so the record may be private. */
@@ -102,7 +106,15 @@ final class RecordCoders {
     }
 
     private void write(CodeBuilder code) {
-        for (Part part : parts) {
+        if (extended) {
+            code.aload(1);
+            for (Part part : List.of(parts.getFirst(), parts.getLast())) {
+                code.aload(2).checkcast(target).invokevirtual(target, part.name, MethodTypeDesc.of(part.type))
+                        .conversion(TypeKind.from(part.type), TypeKind.LONG);
+            }
+            code.invokevirtual(ENCODER, "writeWithAdded", MethodTypeDesc.of(CD_void, CD_long, CD_long));
+        }
+        for (Part part : extended ? parts.subList(1, parts.size() - 1) : parts) {
             if (part.scalar == null) code.getstatic(generated, part.name, CODER);
             code.aload(1).aload(2).checkcast(target).invokevirtual(target, part.name, MethodTypeDesc.of(part.type));
             if (part.scalar == null) {
@@ -117,7 +129,7 @@ final class RecordCoders {
     private void read(CodeBuilder code) {
         // An object that is made after its components needs no clearing first.
         int[] slots = new int[parts.size()];
-        for (int i = 0; i < slots.length; i++) {
+        for (int i = 0; i < slots.length - (extended ? 1 : 0); i++) {
             Part part = parts.get(i);
             if (part.scalar == null) {
                 code.getstatic(generated, part.name, CODER).aload(1).invokevirtual(CODER, "read", READ)
@@ -127,12 +139,23 @@ final class RecordCoders {
             }
             slots[i] = code.allocateLocal(TypeKind.from(part.type));
             code.storeLocal(TypeKind.from(part.type), slots[i]);
+            if (i == 0 && extended) slots[slots.length - 1] = readAdded(code, TypeKind.from(part.type), slots[0]);
         }
         code.new_(target).dup();
         for (int i = 0; i < slots.length; i++)
             code.loadLocal(TypeKind.from(parts.get(i).type), slots[i]);
         code.invokespecial(target, INIT_NAME, MethodTypeDesc.of(CD_void, parts.stream().map(Part::type).toList()))
                 .areturn();
+    }
+
+    /** Reads the added component into a new slot, and undoes the complement of the first one. */
+    private static int readAdded(CodeBuilder code, TypeKind kind, int first) {
+        int added = code.allocateLocal(TypeKind.LONG);
+        code.aload(1).loadLocal(kind, first).conversion(kind, TypeKind.LONG)
+                .invokevirtual(DECODER, "readAdded", MethodTypeDesc.of(CD_long, CD_long)).lstore(added);
+        code.loadLocal(kind, first).conversion(kind, TypeKind.LONG).dup2().bipush(Long.SIZE - 1).lshr().lxor()
+                .conversion(TypeKind.LONG, kind).storeLocal(kind, first);
+        return added;
     }
 
     private static ClassDesc describe(Class<?> type) {

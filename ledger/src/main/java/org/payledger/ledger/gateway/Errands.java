@@ -68,6 +68,13 @@ final class Errands {
         return reply instanceof Reply.Aided(Aid aid) ? List.of(aid) : List.of();
     }
 
+    /** A home grants rights for a debit that is not forced only while the account has no debt. */
+    private static List<Aid> vouch(Reply.Lacking.Shortage lack, List<Aid> aids) {
+        if (lack.need().forced() || aids.isEmpty() || !(aids.getFirst() instanceof Aid.Grant grant)) return aids;
+        return List.of(grant, new Aid.Solvency(grant.account(), grant.counters().era(),
+                lack.earned().add(grant.counters().given())));
+    }
+
     /** One request that has met an obstacle, and what it has learned of each account. */
     private final class Errand {
         private final BooleanSupplier wanted;
@@ -97,9 +104,10 @@ final class Errands {
             return switch (obstacle) {
                 case Reply.Unopened(int shard, List<String> accounts) -> Futures.all(accounts,
                         account -> join(account, shard));
-                case Reply.Lacking(int shard, List<Need> needs) -> Futures.all(needs, need -> {
+                case Reply.Lacking(int shard, List<Reply.Lacking.Shortage> lacks) -> Futures.all(lacks, lack -> {
+                    Need need = lack.need();
                     HomeView home = need.home();
-                    return home != null ? gather(need, home) : ask(shard, need);
+                    return home != null ? gather(need, home) : ask(shard, need).thenApply(aids -> vouch(lack, aids));
                 });
                 default -> completedFuture(List.of());
             };

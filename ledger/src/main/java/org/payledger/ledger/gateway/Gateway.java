@@ -40,6 +40,7 @@ public final class Gateway {
     final Errands errands;
 
     private final Ids ids;
+    private final LostIds lostIds;
     private final BalanceReads reads;
     private final KeyedRequests keyed;
     private final Snapshots snapshots;
@@ -55,7 +56,8 @@ public final class Gateway {
         reads = new BalanceReads(port, calls, spans);
         Invitations invitations = new Invitations(calls, rules.idleMicros());
         errands = new Errands(calls, spans, invitations);
-        keyed = new KeyedRequests(calls, errands, invitations);
+        lostIds = new LostIds(calls);
+        keyed = new KeyedRequests(calls, errands, invitations, lostIds);
         snapshots = new Snapshots(calls, spans);
         statements = new Statements(calls, spans, snapshots);
         listings = new Listings(calls);
@@ -96,10 +98,19 @@ public final class Gateway {
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact, BooleanSupplier wanted) {
+        CompletableFuture<Reply> first = lostIds.isReachable(payment)
+                ? deliver(payment, fact, wanted)
+                : completedFuture(new Reply.Lost());
+        return first.thenCompose(reply -> reply instanceof Reply.Lost
+                ? lostIds.replacement(payment).thenCompose(replacement -> deliver(replacement, fact, wanted))
+                : completedFuture(reply)).thenApply(KeyedRequests::delivery);
+    }
+
+    private CompletableFuture<Reply> deliver(TransactionId payment, Fact fact, BooleanSupplier wanted) {
         return errands.run(aids -> {
             Command command = new Command.Notify(payment, fact, aids);
             return aids.isEmpty() ? calls.start(payment.shard(), command) : calls.write(payment.shard(), command);
-        }, wanted).thenApply(KeyedRequests::delivery);
+        }, wanted);
     }
 
     public CompletableFuture<Delivery> notifyByKey(String key, Fact fact) {
@@ -122,10 +133,9 @@ public final class Gateway {
                 .thenRun(() -> {});
     }
 
+    /** An id that was lost in a restore finds the transaction that its key has made since. */
     public CompletableFuture<Optional<Tracked>> find(TransactionId id) {
-        return calls.read(id.shard(), new Query.Find(id))
-                .thenApply(
-                        reply -> reply instanceof Reply.Found(Tracked found) ? Optional.of(found) : Optional.empty());
+        return lostIds.find(id);
     }
 
     /** What came of a key, of whatever kind of order; empty if nothing has yet. */
@@ -135,8 +145,10 @@ public final class Gateway {
 
     /** A transaction and the later ones about it; empty if there is none. */
     public CompletableFuture<List<Recorded>> timeline(TransactionId id) {
-        return calls.read(id.shard(), new Query.Timeline(id))
-                .thenApply(reply -> ((Reply.Transactions) reply).transactions());
+        return find(id).thenCompose(found -> found.isEmpty()
+                ? completedFuture(List.of())
+                : calls.read(found.get().recorded().shard(), new Query.Timeline(found.get().recorded().id()))
+                        .thenApply(reply -> ((Reply.Transactions) reply).transactions()));
     }
 
     public CompletableFuture<Optional<AccountView>> account(String id) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -25,6 +26,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
@@ -35,9 +37,11 @@ final class KeyedRequests {
     private final Calls calls;
     private final Errands errands;
     private final Invitations invitations;
+    private final LostIds lostIds;
     private final MessageDigest sha256 = Hashes.sha256();
 
-    KeyedRequests(Calls calls, Errands errands, Invitations invitations) {
+    KeyedRequests(Calls calls, Errands errands, Invitations invitations, LostIds lostIds) {
+        this.lostIds = lostIds;
         this.calls = calls;
         this.errands = errands;
         this.invitations = invitations;
@@ -46,7 +50,7 @@ final class KeyedRequests {
     CompletableFuture<Outcome<Recorded>> submit(String text, Order order, boolean repeated, BooleanSupplier wanted) {
         KeyHash key = KeyHash.of(sha256, text);
         Digest fingerprint = Fingerprints.of(sha256, order);
-        int executor = executor(order);
+        int executor = executor(key, order);
         CompletableFuture<Reply> claimed = calls.atOwner(key.slot(),
                 shard -> {
                     Command claim = new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null);
@@ -60,6 +64,7 @@ final class KeyedRequests {
         return ended.thenApply(reply -> switch (reply) {
             case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
             case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
+            case Reply.Lost _ -> throw Unavailable.ofLostId();
             case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
             case Reply.Leapt _ -> throw new Unavailable("the clocks have jumped past the hold's expiry time", false);
             default -> throw expiring();
@@ -102,12 +107,30 @@ final class KeyedRequests {
     private CompletableFuture<Reply> executeOrRenew(KeyHash key, Digest fingerprint, Reply.Claimed claim, Order order,
             @Nullable Invitation invitation, BooleanSupplier wanted) {
         return execute(key, claim, order, invitation, wanted).thenCompose(reply -> {
+            if (reply instanceof Reply.Lost) return executeOnReplacement(key, fingerprint, claim, order, wanted);
             if (!(reply instanceof Reply.Lapsed)) return completedFuture(reply);
             Command renew = new Command.Renew(new Command.ClaimKey(key, fingerprint, claim.shard(), null),
                     claim.time());
             return calls.atOwner(key.slot(), shard -> calls.write(shard, renew)).thenCompose(
                     next -> next instanceof Reply.Claimed renewed
                             ? execute(key, renewed, order, null, wanted)
+                            : completedFuture(next));
+        });
+    }
+
+    /** The key stays bound to the order as it was sent, so that every retry of it is a replay. */
+    private CompletableFuture<Reply> executeOnReplacement(KeyHash key, Digest fingerprint, Reply.Claimed claim,
+            Order order, BooleanSupplier wanted) {
+        return lostIds.replacement(Objects.requireNonNull(order.subject())).thenCompose(subject -> {
+            Order amended = order.about(subject);
+            if (subject.shard() == claim.shard() || subject.position() == TransactionId.UNREACHED_POSITION) {
+                return execute(key, claim, amended, null, wanted);
+            }
+            Command redirect = new Command.Redirect(new Command.ClaimKey(key, fingerprint, subject.shard(), null),
+                    claim.time());
+            return calls.atOwner(key.slot(), shard -> calls.write(shard, redirect))
+                    .thenCompose(next -> next instanceof Reply.Claimed redirected
+                            ? execute(key, redirected, amended, null, wanted)
                             : completedFuture(next));
         });
     }
@@ -131,7 +154,7 @@ final class KeyedRequests {
     }
 
     /** Any shard would be correct. The payer's home is the one that needs no other's help. */
-    private int executor(Order order) {
+    private int executor(KeyHash key, Order order) {
         return switch (order) {
             case Order.Payment payment -> homeOf(payment.customer());
             case Order.Transfer transfer ->
@@ -139,10 +162,10 @@ final class KeyedRequests {
             case Order.Legs(List<Leg> legs, _) -> homeOf(legs.stream().filter(leg -> !Accounts.isFunding(leg.account()))
                     .min(Comparator.comparingLong(Leg::amount)).orElse(legs.getFirst()).account());
             case Order.Hold hold -> homeOf(hold.customer());
-            case Order.Capture capture -> capture.hold().shard();
-            case Order.Release release -> release.hold().shard();
-            case Order.Refund refund -> refund.payment().shard();
-            case Order.Reversal reversal -> reversal.transaction().shard();
+            case Order.Capture _,Order.Release _,Order.Refund _,Order.Reversal _ -> {
+                TransactionId subject = Objects.requireNonNull(order.subject());
+                yield lostIds.isReachable(subject) ? subject.shard() : calls.shardOf(key.slot());
+            }
         };
     }
 

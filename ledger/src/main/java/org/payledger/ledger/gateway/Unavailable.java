@@ -7,11 +7,23 @@ import java.util.concurrent.CompletionException;
  * trace, so that futures pass it on as it is and refusing stays cheap.
  */
 public final class Unavailable extends CompletionException {
+    private static final String LOST_ID = "the id names a transaction that was lost in a restore or a forced quorum;"
+            + " first send again the request that made it";
+
     private final boolean overloaded;
 
     public Unavailable(String message, boolean overloaded) {
         super(message);
         this.overloaded = overloaded;
+    }
+
+    static Unavailable ofLostId() {
+        return new Unavailable(LOST_ID, false);
+    }
+
+    /** Whether the request waits for a caller to send a lost request again, which may never happen. */
+    public boolean namesLostId() {
+        return LOST_ID.equals(getMessage());
     }
 
     /** Whether a full queue caused this, rather than a fault. */

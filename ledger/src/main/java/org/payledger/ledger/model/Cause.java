@@ -2,12 +2,13 @@ package org.payledger.ledger.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Added;
 import org.payledger.ledger.codec.Tag;
 
 /** Why a transaction was written. */
 public sealed interface Cause {
     /** Names an earlier transaction of the same shard, in few bytes. See {@link Recorded#resolve}. */
-    record Earlier(long positions, long micros) {}
+    record Earlier(long positions, long micros, @Added long keyPrefix) {}
 
     /** An opening balance. Entries: funding, then the account. */
     @Tag(1)

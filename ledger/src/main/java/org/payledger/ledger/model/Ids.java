@@ -3,7 +3,10 @@ package org.payledger.ledger.model;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Transaction ids as text: a prefix, then shard, position, stamp and a check of 32 bits in 32 hex digits. */
+/**
+ * Transaction ids as text: a prefix, then shard, position, stamp and a check of 32 bits in 32 hex digits. An id that has
+ * a {@linkplain TransactionId#keyPrefix key's prefix} ends with that in 16 more.
+ */
 public final class Ids {
     public static final String PAYMENT = "pay_";
     public static final String TRANSFER = "trf_";
@@ -12,6 +15,7 @@ public final class Ids {
 
     private static final HexFormat HEX = HexFormat.of();
     private static final int DIGITS = 32;
+    private static final int KEYED_DIGITS = 48;
 
     private final long ledgerId;
 
@@ -30,18 +34,21 @@ public final class Ids {
 
     public String format(String prefix, TransactionId id) {
         long place = (long) id.shard() << 48 | id.position();
-        return prefix + HEX.toHexDigits(place) + HEX.toHexDigits(tail(prefix, place, id.stamp()));
+        String text = prefix + HEX.toHexDigits(place)
+                + HEX.toHexDigits(tail(prefix, place, id.stamp(), id.keyPrefix()));
+        return id.keyPrefix() == KeyHash.NO_PREFIX ? text : text + HEX.toHexDigits(id.keyPrefix());
     }
 
     /** The id, whatever its prefix, or null if this ledger did not issue it. */
     public @Nullable TransactionId parse(String text) {
-        return text.length() <= DIGITS ? null : parse(text.substring(0, text.length() - DIGITS), text);
+        return parse(text.substring(0, text.indexOf('_') + 1), text);
     }
 
     /** The id, or null if this ledger did not issue it with this prefix. */
     public @Nullable TransactionId parse(String prefix, String text) {
         int at = prefix.length();
-        if (text.length() != at + DIGITS || !text.startsWith(prefix)) return null;
+        boolean keyed = text.length() == at + KEYED_DIGITS;
+        if ((!keyed && text.length() != at + DIGITS) || !text.startsWith(prefix)) return null;
         for (int i = at; i < text.length(); i++) {
             char digit = text.charAt(i);
             if ((digit < '0' || digit > '9') && (digit < 'a' || digit > 'f')) return null;
@@ -50,12 +57,15 @@ public final class Ids {
         long tail = HexFormat.fromHexDigitsToLong(text, at + DIGITS / 2, at + DIGITS);
         int stamp = (int) (tail >>> 32);
         long position = place << 16 >>> 16;
-        if (position == 0 || tail != tail(prefix, place, stamp)) return null;
-        return new TransactionId((int) (place >>> 48), position, stamp);
+        long key = keyed ? HexFormat.fromHexDigitsToLong(text, at + DIGITS, at + KEYED_DIGITS) : KeyHash.NO_PREFIX;
+        if (position == 0 || (keyed && key == KeyHash.NO_PREFIX) || tail != tail(prefix, place, stamp, key))
+            return null;
+        return new TransactionId((int) (place >>> 48), position, stamp, key);
     }
 
-    private long tail(String prefix, long place, int stamp) {
+    private long tail(String prefix, long place, int stamp, long keyPrefix) {
         long check = Hashes.mix(Hashes.mix(Hashes.mix(ledgerId + prefix.hashCode()) + place) + stamp);
+        if (keyPrefix != KeyHash.NO_PREFIX) check = Hashes.mix(check + keyPrefix);
         return (long) stamp << 32 | check >>> 32;
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.ledger.model;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Tag;
 
 /**
@@ -10,6 +11,28 @@ import org.payledger.ledger.codec.Tag;
  * {@link IllegalArgumentException}, naming the field, for what is wrong whatever the ledger's state.
  */
 public sealed interface Order {
+    /** The earlier transaction that the order is about, on whose shard it must run. */
+    default @Nullable TransactionId subject() {
+        return switch (this) {
+            case Capture capture -> capture.hold;
+            case Release release -> release.hold;
+            case Refund refund -> refund.payment;
+            case Reversal reversal -> reversal.transaction;
+            case Payment _,Transfer _,Legs _,Hold _ -> null;
+        };
+    }
+
+    /** The same order with another {@link #subject}. */
+    default Order about(TransactionId other) {
+        return switch (this) {
+            case Capture capture -> new Capture(other, capture.amount, capture.fee, capture.metadata);
+            case Release _ -> new Release(other);
+            case Refund refund -> new Refund(other, refund.refund, refund.amount, refund.metadata);
+            case Reversal reversal -> new Reversal(other, reversal.metadata);
+            case Payment _,Transfer _,Legs _,Hold _ -> this;
+        };
+    }
+
     @Tag(1)
     record Payment(String customer, String merchant, long amount, long fee, String currency, Metadata metadata)
             implements

@@ -1,11 +1,20 @@
 package org.payledger.ledger.model;
 
 import java.util.List;
+import org.payledger.ledger.codec.Added;
 import org.payledger.ledger.codec.Codec;
 
-/** One journal record. */
-public record Transaction(long time, Cause cause, List<Entry> entries) {
+/**
+ * One journal record.
+ *
+ * @param keyPrefix see {@link TransactionId}
+ */
+public record Transaction(long time, Cause cause, List<Entry> entries, @Added long keyPrefix) {
     public static final Codec<Transaction> CODEC = Codec.of(Transaction.class);
+
+    public Transaction(long time, Cause cause, List<Entry> entries) {
+        this(time, cause, entries, KeyHash.NO_PREFIX);
+    }
 
     /** The entry of an account that the transaction is known to touch. */
     public Entry entryOf(String account) {

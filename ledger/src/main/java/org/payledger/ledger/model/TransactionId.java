@@ -1,11 +1,20 @@
 package org.payledger.ledger.model;
 
+import org.payledger.ledger.codec.Added;
 /**
  * Where a transaction is. {@link Ids} turns it into text.
  *
- * @param stamp the low bits of its time, so that an id issued after a backup finds nothing in the restored ledger
+ * @param stamp the low bits of its time, so that a lost id does not find another transaction in the same place
+ * @param keyPrefix its key's {@link KeyHash#prefix}, which leads from a lost id to the transaction that replaced it
  */
-public record TransactionId(int shard, long position, int stamp) {
+public record TransactionId(int shard, long position, int stamp, @Added long keyPrefix) {
+    /** No journal grows this long, so an id with this position finds nothing. */
+    public static final long UNREACHED_POSITION = (1L << 48) - 1;
+
+    public TransactionId(int shard, long position, int stamp) {
+        this(shard, position, stamp, KeyHash.NO_PREFIX);
+    }
+
     public TransactionId {
         Checks.require(shard >= 0 && shard < 1 << 16 && position > 0 && position < 1L << 48, "no such position");
     }

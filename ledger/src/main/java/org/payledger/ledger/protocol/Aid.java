@@ -20,9 +20,16 @@ public sealed interface Aid {
     @Tag(3)
     record Yield(String account, int shard, Counters counters) implements Aid {}
 
-    /** The home's counters, for a part. Unless the debit is forced, it also says that the account had no debt. */
+    /** The home's counters, for a part. */
     @Tag(4)
     record Grant(String account, Counters counters) implements Aid {}
+
+    /**
+     * At some instant during this request the account had no debt, and the part had by then taken in or been given this
+     * much in all. The request may spend only what is left of that, since later rights may be a loan, or owed.
+     */
+    @Tag(7)
+    record Solvency(String account, int era, Exact inflow) implements Aid {}
 
     /** At some instant during this request, the whole account could spend no more than this. */
     @Tag(5)

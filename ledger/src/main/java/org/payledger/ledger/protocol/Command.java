@@ -120,6 +120,10 @@ public sealed interface Command {
     @Tag(52)
     record Renew(ClaimKey claim, long lapsedTime) implements Command {}
 
+    /** Step 1 again, for an order whose {@linkplain Reply.Lost lost} subject was made again on another shard. */
+    @Tag(120)
+    record Redirect(ClaimKey claim, long oldTime) implements Command {}
+
     /** To a home: like {@link Join}, but for a part that may be open already, in which case it changes nothing. */
     @Tag(53)
     record Invite(String account, int shard) implements Command {}

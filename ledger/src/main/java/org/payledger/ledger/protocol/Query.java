@@ -1,6 +1,7 @@
 package org.payledger.ledger.protocol;
 
 import java.util.List;
+import org.payledger.ledger.codec.Fixed;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.KeyHash;
@@ -59,6 +60,10 @@ public sealed interface Query {
     /** What came of a key: asked like {@link Command.NotifyKey}. */
     @Tag(9)
     record FindKey(KeyHash key, long claimTime) implements Query {}
+
+    /** The claim of the key that has this {@link KeyHash#prefix}. */
+    @Tag(120)
+    record ClaimOf(@Fixed long keyPrefix) implements Query {}
 
     @Tag(10)
     record Status() implements Query {}

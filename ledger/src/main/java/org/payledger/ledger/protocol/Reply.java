@@ -68,7 +68,10 @@ public sealed interface Reply {
 
     /** The shard lacks rights. */
     @Tag(12)
-    record Lacking(int shard, List<Need> needs) implements Reply {}
+    record Lacking(int shard, List<Shortage> shortages) implements Reply {
+        /** @param earned the part's {@link Sums#earned} when it counted what it needs */
+        public record Shortage(Need need, Exact earned) {}
+    }
 
     @Tag(13)
     record Aided(Aid aid) implements Reply {}
@@ -160,6 +163,13 @@ public sealed interface Reply {
     /** The claim's window has passed with no result, so it will never have one. */
     @Tag(54)
     record Lapsed() implements Reply {}
+
+    /** The ledger issued the id that the command names, but its transaction is not here. Nothing was recorded. */
+    @Tag(120)
+    record Lost() implements Reply {}
+
+    @Tag(121)
+    record KeyClaim(KeyHash key, Claim claim) implements Reply {}
 
     /** The date has jumped past a hold's expiry time, and may yet come back. */
     @Tag(55)

@@ -29,6 +29,11 @@ public record Sums(Exact credits, Exact debits, Exact reserved, Exact released) 
         return credits.subtract(debits);
     }
 
+    /** All that has ever added to the part's rights, apart from what other parts gave it. */
+    public Exact earned() {
+        return credits.add(released);
+    }
+
     public Exact held() {
         return reserved.subtract(released);
     }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
@@ -35,6 +37,8 @@ final class AccountBook {
     /** Those used again after it had saved them. */
     private final List<Account> reused = new ArrayList<>();
     private final List<Expected> expected = new ArrayList<>();
+    /** The debtors that this log entry has left with rights. They are sorted, so that no order of loading matters. */
+    private final NavigableSet<String> ableToRepay = new TreeSet<>();
     private int nextExpected;
     private boolean debtorSaved;
 
@@ -141,10 +145,15 @@ final class AccountBook {
                 links(home), balance);
     }
 
-    /** The loaded accounts that have debt. */
+    /** The accounts that may repay debt at the end of a log entry. Earlier releases took whichever were loaded. */
     List<Account> debtors() {
         saveAll(fresh);
         saveAll(reused);
+        if (header.follows(RuleVersion.V0_4)) {
+            List<Account> debtors = ableToRepay.stream().map(this::get).toList();
+            ableToRepay.clear();
+            return debtors;
+        }
         return debtorSaved
                 ? loaded.keySet().stream().map(this::get).filter(account -> account.debt().signum() > 0).toList()
                 : List.of();
@@ -186,6 +195,9 @@ final class AccountBook {
         AccountRow row = account.row();
         if (row.equals(account.stored)) return;
         Checks.invariant(account.kind.unlimited() || account.rights().signum() >= 0, "no overdraft", account.id);
+        if (account.debt().signum() > 0 && account.rights().signum() > 0 && header.follows(RuleVersion.V0_4)) {
+            ableToRepay.add(account.id);
+        }
         Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
         header.addToTotal(account.currency, account.sums.balance().subtract(before));
         rows.put(account.key, row);

@@ -8,6 +8,7 @@ import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
@@ -28,6 +29,7 @@ final class Journal {
     private final Encoder encoder = new Encoder(256);
     private final MessageDigest run = Hashes.sha256();
     private boolean runStarted;
+    private long keyPrefix = KeyHash.NO_PREFIX;
 
     Journal(int shard, Store store, Header header) {
         this.shard = shard;
@@ -40,8 +42,22 @@ final class Journal {
         return store.lastPosition();
     }
 
+    /** Says which key's order is being executed from now on, or with null that none is. */
+    void executing(@Nullable KeyHash key) {
+        keyPrefix = key != null && header.follows(RuleVersion.V0_4) ? key.prefix() : KeyHash.NO_PREFIX;
+    }
+
+    /** Whether this ledger issued an id that is not here, so that its key may lead to what has replaced it. */
+    boolean hasLost(TransactionId id) {
+        return id.keyPrefix() != KeyHash.NO_PREFIX && find(id) == null;
+    }
+
     Recorded append(Cause cause, List<Entry> entries) {
-        Transaction transaction = new Transaction(header.clock, cause, entries);
+        // Only these can be the subject of a later request.
+        boolean nameable = cause instanceof Cause.Payment || cause instanceof Cause.Transfer
+                || cause instanceof Cause.Legs || cause instanceof Cause.Hold;
+        Transaction transaction = new Transaction(header.clock, cause, entries,
+                nameable ? keyPrefix : KeyHash.NO_PREFIX);
         Transaction.CODEC.write(encoder, transaction);
         byte[] bytes = encoder.take();
         if (!runStarted) run.update(header.chain);
@@ -77,7 +93,8 @@ final class Journal {
 
     /** How the next transaction names an earlier one. */
     Cause.Earlier earlier(Recorded recorded) {
-        return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time());
+        return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time(),
+                recorded.transaction().keyPrefix());
     }
 
     Tracked track(Recorded recorded) {

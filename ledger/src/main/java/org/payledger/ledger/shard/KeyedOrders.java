@@ -8,6 +8,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
@@ -74,6 +75,28 @@ final class KeyedOrders {
         return expired;
     }
 
+    /** The shard that the claim names can never execute its order, since the order's subject is not there. */
+    Reply redirect(Command.Redirect command) {
+        Command.ClaimKey next = command.claim();
+        byte[] row = RowKeys.key(next.key());
+        Claim old = territory.owns(next.key().slot()) ? keys.claim(row) : null;
+        if (old != null && old.time() == command.oldTime()) {
+            if (lost.inDoubt()) return lost.doubts();
+            put(next.key(), row, new Claim(old.fingerprint(), next.shard(), header.clock));
+        }
+        return claim(next);
+    }
+
+    Reply claimOf(long prefix) {
+        int slot = KeyHash.slotOf(prefix);
+        if (!territory.owns(slot)) return territory.moved(slot);
+        for (Rows.Row<Claim> row : keys.claims.page(RowKeys.key(KeyHash.firstWith(prefix)),
+                key -> RowKeys.keyOf(key).prefix() == prefix, 1).rows()) {
+            if (!keys.forgotten(row.value().time())) return new Reply.KeyClaim(RowKeys.keyOf(row.key()), row.value());
+        }
+        return Reply.ABSENT;
+    }
+
     Reply execute(Command.Execute command) {
         if (keys.forgotten(command.claimTime())) return new Reply.Forgotten();
         byte[] row = RowKeys.key(command.key());
@@ -83,13 +106,17 @@ final class KeyedOrders {
         if (first != null) return new Reply.Posted(journal.read(first.position()), true);
         if (keys.pastWindow(command.claimTime()) && header.ageing.timed()) return new Reply.Lapsed();
         List<Fact> facts = EarlyFacts.union(command.early(), early.parked(row));
+        journal.executing(command.key());
         Reply reply = keys.pastWindow(command.claimTime())
                 ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
                 : orders.execute(command, facts);
+        journal.executing(null);
         if (reply instanceof Reply.Posted(Recorded recorded, _)) {
             keys.results.put(resultRow, posted(command.key(), recorded.position()));
             if (!facts.isEmpty() && recorded.cause() instanceof Cause.Payment) early.unpark(row, facts, false);
         } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
+            TransactionId subject = command.order().subject();
+            if (subject != null && journal.hasLost(subject)) return new Reply.Lost();
             keys.results.put(resultRow, new KeyResult.Refused(refusal));
         }
         return reply;

@@ -39,6 +39,7 @@ final class Payments {
 
     Reply notify(TransactionId id, Fact fact, List<Aid> aids) {
         Tracked payment = find(id);
+        if (payment == null && journal.hasLost(id)) return new Reply.Lost();
         return payment == null ? anomalies.unknownPayment(id, fact) : apply(payment, fact, aids);
     }
 

@@ -34,13 +34,15 @@ final class Postings {
 
     final Rows<Rows.Present> debts;
 
+    private final Header header;
     private final Territory territory;
     private final AccountBook book;
     private final Journal journal;
     private final History history;
 
-    Postings(Store store, Territory territory, AccountBook book, Journal journal, History history) {
+    Postings(Store store, Header header, Territory territory, AccountBook book, Journal journal, History history) {
         debts = new Rows<>(store, Table.DEBTS, Rows.Present.class);
+        this.header = header;
         this.territory = territory;
         this.book = book;
         this.journal = journal;
@@ -77,7 +79,7 @@ final class Postings {
      */
     @Nullable
     Reply unfunded(List<Leg> legs, Predicate<String> forced, List<Aid> aids) {
-        List<Need> needs = new ArrayList<>();
+        List<Reply.Lacking.Shortage> needs = new ArrayList<>();
         List<Leg> indebting = new ArrayList<>();
         for (Leg leg : legs) {
             if (leg.amount() >= 0) continue;
@@ -88,7 +90,7 @@ final class Postings {
             Exact debt = isForced ? Exact.ZERO : account.debt();
             Exact missing = Exact.valueOf(debit).add(debt).subtract(account.rights());
             boolean lacks = missing.signum() > 0;
-            if (!lacks && (account.isHome() || isForced || granted(aids, account.id))) {
+            if (!lacks && (account.isHome() || isForced || isSolvent(aids, account, debit))) {
                 if (debt.signum() > 0) indebting.add(leg);
                 continue;
             }
@@ -140,9 +142,10 @@ final class Postings {
         return recorded;
     }
 
-    Need need(Account account, long debit, Exact missing, boolean forced) {
+    Reply.Lacking.Shortage need(Account account, long debit, Exact missing, boolean forced) {
         HomeView home = account.isHome() ? book.view(account, account.sums.balance()) : null;
-        return new Need(account.id, debit, missing, forced, account.counters, home);
+        return new Reply.Lacking.Shortage(new Need(account.id, debit, missing, forced, account.counters, home),
+                account.sums.earned());
     }
 
     /** On a home: borrows from {@code owed:} until its rights reach an amount. */
@@ -183,7 +186,14 @@ final class Postings {
         return leg.amount() != 0 || (index == Cause.Payment.MERCHANT && cause instanceof Cause.Payment);
     }
 
-    private static boolean granted(List<Aid> aids, String account) {
-        return aids.stream().anyMatch(aid -> aid instanceof Aid.Grant && aid.account().equals(account));
+    /** Whether a part that is not the home may take it that no debt comes before a debit. */
+    private boolean isSolvent(List<Aid> aids, Account part, long debit) {
+        if (!header.follows(RuleVersion.V0_4)) {
+            return aids.stream().anyMatch(aid -> aid instanceof Aid.Grant && aid.account().equals(part.id));
+        }
+        Exact outflow = part.sums.earned().add(part.counters.received()).subtract(part.rights());
+        return aids.stream().anyMatch(aid -> aid instanceof Aid.Solvency solvency && aid.account().equals(part.id)
+                && solvency.era() == part.counters.era()
+                && solvency.inflow().subtract(outflow).compareTo(Exact.valueOf(debit)) >= 0);
     }
 }

@@ -75,7 +75,7 @@ public final class Shard {
         journal = new Journal(number, store, header);
         book = new AccountBook(store, header, territory);
         History history = new History(store, journal);
-        postings = new Postings(store, territory, book, journal, history);
+        postings = new Postings(store, header, territory, book, journal, history);
         spans = new Spans(rules, header, territory, book, postings);
         mending = new Mending(territory, book, postings, spans);
         keys = new Keys(store, rules, header);
@@ -201,6 +201,7 @@ public final class Shard {
         return switch (command) {
             case Command.ClaimKey claim -> keyed.claim(claim);
             case Command.Renew renew -> keyed.renew(renew);
+            case Command.Redirect redirect -> keyed.redirect(redirect);
             case Command.Execute execute -> {
                 spans.admit(execute.aids());
                 yield keyed.execute(execute);
@@ -281,6 +282,7 @@ public final class Shard {
                 yield found == null ? Reply.ABSENT : new Reply.Found(journal.track(found));
             }
             case Query.FindKey(KeyHash key, long claimTime) -> keyed.find(key, claimTime);
+            case Query.ClaimOf(long keyPrefix) -> keyed.claimOf(keyPrefix);
             case Query.BalanceAt(String id, long asOf) -> accounts.balanceAt(id, asOf);
             case Query.Homes homes -> accounts.homes(homes);
             case Query.Entries entries -> accounts.entries(entries);

@@ -54,7 +54,7 @@ final class Spans {
                 case Aid.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _ -> {
+                case Aid.Unknown _,Aid.Solvency _,Aid.Bound _,Aid.Exhausted _ -> {
                 }
             }
         }

@@ -169,7 +169,10 @@ final class CodecTest {
                 lines.add(name + " " + member.getAnnotation(Tag.class).value() + " = " + describe(member, lines));
             }
         } else if (raw.isRecord()) {
+            Stream.of(raw.getRecordComponents()).filter(part -> part.isAnnotationPresent(Added.class))
+                    .forEach(part -> lines.add(name + " + " + part.getName()));
             lines.add(name + Stream.of(raw.getRecordComponents())
+                    .filter(part -> !part.isAnnotationPresent(Added.class))
                     .map(part -> (part.isAnnotationPresent(Fixed.class) ? "fixed " : "")
                             + describe(part.getGenericType(), lines)
                             + (part.getAnnotatedType().isAnnotationPresent(Nullable.class) ? "? " : " ")

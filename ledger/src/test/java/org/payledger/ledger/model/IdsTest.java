@@ -2,26 +2,32 @@ package org.payledger.ledger.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class IdsTest {
     private static final Ids IDS = new Ids(LedgerRules.defaults(1));
-    private static final TransactionId ID = new TransactionId(40_000, (1L << 48) - 1, -5);
-    private static final String TEXT = IDS.format(Ids.PAYMENT, ID);
 
-    @Test
-    void parsesItsOwnText() {
-        assertThat(IDS.parse(Ids.PAYMENT, TEXT)).isEqualTo(ID).isEqualTo(IDS.parse(TEXT));
+    @ParameterizedTest
+    @ValueSource(longs = {KeyHash.NO_PREFIX, -77})
+    void parsesItsOwnText(long keyPrefix) {
+        TransactionId id = new TransactionId(40_000, (1L << 48) - 1, -5, keyPrefix);
+        String text = IDS.format(Ids.PAYMENT, id);
+        assertThat(IDS.parse(Ids.PAYMENT, text)).isEqualTo(id).isEqualTo(IDS.parse(text));
     }
 
-    @Test
-    void findsNothingForAnotherLedgersIdOrAnyOneWrongCharacter() {
-        assertThat(new Ids(LedgerRules.defaults(2)).parse(TEXT)).isNull();
-        assertThat(IDS.parse(TEXT.replace(Ids.PAYMENT, Ids.TRANSFER))).isNull();
-        for (int at = 0; at < TEXT.length(); at++) {
+    @ParameterizedTest
+    @ValueSource(longs = {KeyHash.NO_PREFIX, -77})
+    void findsNothingForAnotherLedgersIdOrAnyOneWrongCharacter(long keyPrefix) {
+        String text = IDS.format(Ids.PAYMENT, new TransactionId(40_000, (1L << 48) - 1, -5, keyPrefix));
+        assertThat(IDS.parse(text.substring(0, text.length() - 16))).isNull();
+        assertThat(IDS.parse(text + "0".repeat(16))).isNull();
+        assertThat(new Ids(LedgerRules.defaults(2)).parse(text)).isNull();
+        assertThat(IDS.parse(text.replace(Ids.PAYMENT, Ids.TRANSFER))).isNull();
+        for (int at = 0; at < text.length(); at++) {
             for (char wrong = ' '; wrong < 127; wrong++) {
-                String typed = TEXT.substring(0, at) + wrong + TEXT.substring(at + 1);
-                if (!typed.equals(TEXT)) assertThat(IDS.parse(typed)).as(typed).isNull();
+                String typed = text.substring(0, at) + wrong + text.substring(at + 1);
+                if (!typed.equals(text)) assertThat(IDS.parse(typed)).as(typed).isNull();
             }
         }
     }

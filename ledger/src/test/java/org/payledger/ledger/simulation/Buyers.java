@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
@@ -26,7 +28,7 @@ final class Buyers {
     static final List<String> MERCHANTS = List.of("shop", "cafe");
 
     /** One body sent under a key. Its metadata names it, so that the journal shows whether it was executed. */
-    private record Sent(String key, String name, Order order, List<Outcome<Recorded>> answers) {}
+    private record Sent(String key, String name, Order order, int began, List<Outcome<Recorded>> answers) {}
 
     final List<Recorded> payments = new ArrayList<>();
     final List<Recorded> refunds = new ArrayList<>();
@@ -56,9 +58,31 @@ final class Buyers {
     }
 
     void sendNew() {
+        sendNew(this::order);
+    }
+
+    /**
+     * Pays out of a merchant many times at once, for more than it has. Each payout takes more from a customer, and so
+     * runs on that customer's home, where the merchant's part must ask for rights. Some are sent twice.
+     */
+    void rush(String merchant) {
+        long amount = Math.max(1, truth.balance(merchant) / random.nextInt(1, 6));
+        String customer = pick(CUSTOMERS);
+        long more = amount + 1;
+        sendNew(name -> new Order.Transfer("funding:USD", customer, 12 * more, USD, name));
+        for (int i = random.nextInt(2, 12); i > 0; i--) {
+            world.scheduler.after(random.nextLong(20_000), () -> {
+                sendNew(name -> new Order.Legs(List.of(new Leg(customer, USD, -more), new Leg(merchant, USD, -amount),
+                        new Leg("funding:USD", USD, amount + more)), name));
+                if (random.nextInt(3) == 0) send(sent.getLast());
+            });
+        }
+    }
+
+    private void sendNew(Function<Metadata, Order> order) {
         Metadata name = new Metadata(List.of(new Metadata.Label("name", "order " + sent.size())));
         String key = !sent.isEmpty() && random.nextInt(12) == 0 ? sent.getLast().key : key(sent.size());
-        sent.add(new Sent(key, "order " + sent.size(), order(name), new ArrayList<>()));
+        sent.add(new Sent(key, "order " + sent.size(), order.apply(name), truth.now(), new ArrayList<>()));
         firstSent.putIfAbsent(key, truth.now());
         send(sent.getLast());
     }
@@ -84,6 +108,17 @@ final class Buyers {
         assertThat(truth.steps.stream().map(Truth.Step::recorded).filter(next -> next.cause() instanceof Cause.Reversal)
                 .map(reversal -> reversal.resolve(((Cause.Reversal) reversal.cause()).reverses())))
                 .doesNotHaveDuplicates();
+        Map<String, Integer> began = sent.stream().collect(Collectors.toMap(Sent::name, Sent::began));
+        for (String account : Stream
+                .concat(Stream.concat(CUSTOMERS.stream(), MERCHANTS.stream()), Stream.of("fees:USD")).toList()) {
+            truth.checkAffordable(account,
+                    recorded -> isForced(recorded, account) ? -1 : began.getOrDefault(name(recorded.cause()), -1));
+        }
+    }
+
+    /** A refund needs only its merchant's funds. */
+    private static boolean isForced(Recorded recorded, String account) {
+        return recorded.cause() instanceof Cause.Refund && !MERCHANTS.contains(account);
     }
 
     private static void checkOneResult(List<Sent> bodies, Map<String, List<Recorded>> executions) {

@@ -27,6 +27,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.TransactionId;
 
 /**
  * Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say, and no key
@@ -99,7 +100,10 @@ final class ForcedQuorumTest {
                 } else if (kind < 3) {
                     payOut(merchant, amount);
                 } else if (kind < 5 && !payments.isEmpty()) {
-                    world.await(gateway.notify(pick(payments).id(), new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
+                    // A payment that was lost takes no fact until it has been sent again.
+                    TransactionId id = pick(payments).id();
+                    if (world.await(gateway.find(id)).isEmpty()) continue;
+                    world.await(gateway.notify(id, new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
                 } else if (submit(new Order.Payment(pick(Buyers.CUSTOMERS), merchant, amount, 3, USD,
                         Metadata.NONE)) instanceof Outcome.Applied<Recorded> paid) {
                     payments.add(paid.value());

@@ -57,7 +57,7 @@ final class Notifications {
         send(recorded.resolve(refund.payment()), new Fact(drawn.type(), id, refund.amount()));
     }
 
-    private void send(TransactionId id, Fact fact) {
+    void send(TransactionId id, Fact fact) {
         clients.call(gateway -> gateway.notify(id, fact), delivery -> {
             assertThat(delivery).isEqualTo(Delivery.APPLIED);
             add(byId, id, fact);

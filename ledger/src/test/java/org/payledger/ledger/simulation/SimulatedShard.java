@@ -92,11 +92,16 @@ final class SimulatedShard {
 
     /** A forced quorum: the only replica left has just the first entries of the log. Returns the new count. */
     int loseAllBut(int entries) {
+        goBackTo(entries);
+        return ++forcedQuorums;
+    }
+
+    /** Keeps only the first entries of the log, as a restore does. */
+    void goBackTo(int entries) {
         log.subList(entries, log.size()).clear();
         forcedAt.subList(entries, forcedAt.size()).clear();
         store = follower();
         changeLeader(0);
-        return ++forcedQuorums;
     }
 
     /** The store of a follower that applied the same log, and answered no reads. */

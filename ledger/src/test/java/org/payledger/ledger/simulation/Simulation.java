@@ -12,10 +12,12 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.store.MemoryStore;
@@ -99,7 +101,9 @@ final class Simulation {
 
     private void act() {
         int choice = random.nextInt(100);
-        if (choice < 52) {
+        if (choice < 4 && !buyers.payments.isEmpty()) {
+            runOnMerchant();
+        } else if (choice < 52) {
             buyers.sendNew();
         } else if (choice < 60) {
             buyers.resend();
@@ -113,6 +117,19 @@ final class Simulation {
             readers.snapshot();
         } else {
             readers.statement();
+        }
+    }
+
+    /** A merchant's payouts race with the failures of its payments, each of which is reported twice. */
+    private void runOnMerchant() {
+        String merchant = PaymentTerms.of(buyers.pick(buyers.payments)).merchant();
+        buyers.rush(merchant);
+        for (Recorded payment : buyers.payments) {
+            if (!PaymentTerms.of(payment).merchant().equals(merchant) || random.nextBoolean()) continue;
+            for (int copy = 0; copy < 2; copy++) {
+                world.scheduler.after(random.nextLong(40_000),
+                        () -> notifications.send(payment.id(), new Fact(Fact.Type.PAYMENT_FAILED, "", 0)));
+            }
         }
     }
 

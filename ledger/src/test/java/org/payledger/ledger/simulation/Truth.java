@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Recorded;
@@ -58,6 +59,36 @@ final class Truth {
             spendable += steps.get(i).spendable.getOrDefault(account, 0L);
         }
         return Math.min(least, spendable);
+    }
+
+    /**
+     * Checks that the debits which callers asked for were affordable together: each can be given a moment between its
+     * sending and its commit, such that the account, less its holds and debt, could pay it after those before it. Going
+     * backwards and placing each as late as it can be finds such moments if there are any.
+     *
+     * @param sent for a transaction that a caller asked for, when it was first sent; otherwise -1
+     */
+    void checkAffordable(String account, ToIntFunction<Recorded> sent) {
+        long spendable = limits.getOrDefault(account, 0L)
+                + steps.stream().mapToLong(step -> step.spendable.getOrDefault(account, 0L)).sum();
+        List<Step> unplaced = new ArrayList<>();
+        for (int moment = steps.size() - 1; moment >= 0; moment--) {
+            Step step = steps.get(moment);
+            long change = step.spendable.getOrDefault(account, 0L);
+            if (change < 0 && sent.applyAsInt(step.recorded) >= 0) {
+                unplaced.add(step);
+            } else {
+                spendable -= change;
+            }
+            if (spendable >= 0) {
+                spendable -= unplaced.stream().mapToLong(debit -> debit.spendable.getOrDefault(account, 0L)).sum();
+                unplaced.clear();
+            }
+            for (Step debit : unplaced) {
+                assertThat(sent.applyAsInt(debit.recorded)).as("%s could afford %s", account, debit.recorded)
+                        .isLessThan(moment);
+            }
+        }
     }
 
     /** A read must hold everything from before it began, and may hold any of what ran beside it. */

@@ -26,7 +26,6 @@ enum Orders {
     REFUND("/v1/refunds"), HOLD("/v1/holds"), CAPTURE("/v1/holds/{id}/capture"), VOID("/v1/holds/{id}/void");
 
     private static final long DEFAULT_HOLD_SECONDS = TimeUnit.DAYS.toSeconds(7);
-    private static final long UNREACHED_POSITION = (1L << 48) - 1;
 
     private final String path;
 
@@ -113,6 +112,6 @@ enum Orders {
 
     /** A foreign id becomes one that no shard will reach, so that its 404 is recorded under the key like any other. */
     private static TransactionId orMissing(@Nullable TransactionId id, String text) {
-        return id != null ? id : new TransactionId(0, UNREACHED_POSITION, text.hashCode());
+        return id != null ? id : new TransactionId(0, TransactionId.UNREACHED_POSITION, text.hashCode());
     }
 }

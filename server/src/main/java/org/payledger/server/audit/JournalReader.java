@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Added;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.MalformedException;
@@ -28,7 +29,7 @@ final class JournalReader {
     record Stretch(long first, long last) {}
 
     /** What a {@link Transaction} starts with. */
-    private record Head(long time, Cause cause) {}
+    private record Head(long time, Cause cause, @Added long keyPrefix) {}
 
     private final Findings findings;
     private final Consumer<Recorded> observer;

@@ -129,7 +129,8 @@ class AuditTest {
             entries.set(i, new Entry(entry.account(), entry.currency(), entry.amount() + changes[i], entry.back()));
         }
         rig.nodes.get(1).altered.put(new Rig.Place(recorded.shard(), recorded.position()),
-                Transaction.CODEC.encode(new Transaction(recorded.time(), cause, entries)));
+                Transaction.CODEC
+                        .encode(new Transaction(recorded.time(), cause, entries, recorded.transaction().keyPrefix())));
     }
 
     /** Each as its node, kind and subject, with no positions. */

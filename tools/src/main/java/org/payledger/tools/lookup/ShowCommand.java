@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 /** {@code payledger show}. */
 @Command(name = "show", description = "Look up an account, payment, transfer, hold or transaction.")
 public final class ShowCommand implements Runnable {
-    private static final Pattern LEDGER_ID = Pattern.compile("(pay|trf|hold|txn)_[0-9a-f]{32}");
+    private static final Pattern LEDGER_ID = Pattern.compile("(pay|trf|hold|txn)_[0-9a-f]{32,48}");
 
     @Parameters(arity = "0..1", paramLabel = "ID")
     private @Nullable String id;

@@ -85,7 +85,7 @@ class VerifyTest {
             entries.set(i,
                     new Entry(entry.account(), entry.currency(), entry.amount() + (i == 0 ? 50 : -50), entry.back()));
         }
-        return new Transaction(record.time(), record.cause(), entries);
+        return new Transaction(record.time(), record.cause(), entries, record.keyPrefix());
     }
 
     private static void addToBalance(Store store, String account, long amount) {

@@ -1,0 +1,71 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * A restore or a forced quorum loses transactions whose ids callers still hold. A caller then sends the request again
+ * under its key, which makes a transaction with another id. The old id carries a prefix of that key's hash, and so
+ * leads to the new transaction for as long as the key is retained.
+ */
+final class LostIds {
+    private final Calls calls;
+
+    LostIds(Calls calls) {
+        this.calls = calls;
+    }
+
+    /** The transaction that an id names, or the one that has taken its place. */
+    CompletableFuture<Optional<Tracked>> find(TransactionId id) {
+        return locate(id)
+                .thenApply(
+                        reply -> reply instanceof Reply.Found(Tracked found) ? Optional.of(found) : Optional.empty());
+    }
+
+    /**
+     * What a write should name in place of an id that its shard called {@linkplain Reply.Lost lost}. If the request was
+     * refused when it was sent again, that is an id which finds nothing.
+     */
+    CompletableFuture<TransactionId> replacement(TransactionId id) {
+        return locate(id).thenApply(reply -> switch (reply) {
+            case Reply.Found(Tracked found) -> found.recorded().id();
+            case Reply.Refused _ ->
+                new TransactionId(isReachable(id) ? id.shard() : 0, TransactionId.UNREACHED_POSITION,
+                        id.stamp());
+            default -> throw Unavailable.ofLostId();
+        });
+    }
+
+    /** Whether to look for a transaction on the shard that its id names, which a restore may have lost as well. */
+    boolean isReachable(TransactionId id) {
+        return id.keyPrefix() == KeyHash.NO_PREFIX || id.shard() < calls.shards();
+    }
+
+    private CompletableFuture<Reply> locate(TransactionId id) {
+        CompletableFuture<Reply> found = calls.read(id.shard(), new Query.Find(id));
+        if (id.keyPrefix() == KeyHash.NO_PREFIX) return found;
+        // A shard that is not in this gateway's map was lost too, or else the map is out of date.
+        CompletableFuture<Reply> direct = isReachable(id)
+                ? found
+                : found.exceptionallyCompose(_ -> byKey(id).thenApply(reply -> {
+                    if (reply instanceof Reply.Absent) throw Unavailable.ofLostId();
+                    return reply;
+                }));
+        return direct.thenCompose(reply -> reply instanceof Reply.Absent ? byKey(id) : completedFuture(reply));
+    }
+
+    private CompletableFuture<Reply> byKey(TransactionId id) {
+        Query query = new Query.ClaimOf(id.keyPrefix());
+        return calls.atOwner(KeyHash.slotOf(id.keyPrefix()), shard -> calls.read(shard, query))
+                .thenCompose(reply -> reply instanceof Reply.KeyClaim found
+                        ? calls.read(found.claim().shard(), new Query.FindKey(found.key(), found.claim().time()))
+                        : completedFuture(reply));
+    }
+}

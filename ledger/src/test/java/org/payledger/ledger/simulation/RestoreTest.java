@@ -1,0 +1,131 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+
+/** Every shard goes back to a backup, and callers send again what they had sent since, with the ids they were given. */
+final class RestoreTest {
+    private static final String USD = "USD";
+    private static final Metadata NONE = Metadata.NONE;
+    private static final Order PAYMENT = new Order.Payment("ann", "shop", 100, 10, USD, NONE);
+    private static final Fact FAILED = new Fact(Fact.Type.PAYMENT_FAILED, "", 0);
+
+    private final World world = new World(1, LedgerRules.defaults(1), 3, 1);
+    private final Map<String, Order> sent = new LinkedHashMap<>();
+    private Gateway gateway = world.newGateway();
+    private List<Integer> backup = List.of();
+
+    @BeforeEach
+    void open() {
+        world.await(gateway.createAccount(new AccountDefinition("ann", AccountKind.CUSTOMER, USD, 1000, 0)));
+        world.await(gateway.createAccount(new AccountDefinition("shop", AccountKind.MERCHANT, USD, 0, 0)));
+        backup = world.shards.stream().map(SimulatedShard::entries).toList();
+    }
+
+    /** With a shard added after the backup, the lost ids name a shard that the restored ledger lacks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resendingInOrderGivesTheSameBalances(boolean grown) {
+        if (grown) {
+            world.await(gateway.moveSlots(0, SlotMap.SLOTS, 3));
+            world.map = world.map.assign(0, SlotMap.SLOTS, 3);
+            gateway = world.newGateway();
+        }
+        send(new Order.Refund(send(PAYMENT), "", 30, NONE));
+        TransactionId captured = send(new Order.Capture(send(hold()), 40, 4, NONE));
+        send(new Order.Refund(captured, "re_1", 10, NONE));
+        send(new Order.Release(send(hold())));
+        send(new Order.Reversal(send(new Order.Transfer("ann", "shop", 7, USD, NONE)), NONE));
+        send(new Order.Reversal(send(new Order.Legs(List.of(new Leg("ann", USD, -9), new Leg("shop", USD, 9)), NONE)),
+                NONE));
+        List<Object> before = accounts();
+
+        restore();
+        for (boolean again : List.of(false, true)) {
+            sent.forEach((key, order) -> assertThat(world.await(gateway.submit(key, order))).as(key)
+                    .isInstanceOf(Outcome.Applied.class).matches(outcome -> outcome.replayed() == again));
+            assertThat(accounts()).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aLostIdRecordsNothingUntilItsRequestIsSentAgain() {
+        TransactionId lost = send(PAYMENT);
+        Order refund = new Order.Refund(lost, "", 30, NONE);
+        restore();
+        assertThatThrownBy(() -> world.await(gateway.submit("refund", refund)))
+                .isInstanceOfSatisfying(Unavailable.class, wait -> assertThat(wait.namesLostId()).isTrue());
+        assertThatThrownBy(() -> world.await(gateway.notify(lost, FAILED))).isInstanceOf(Unavailable.class);
+        assertThat(world.await(gateway.find(lost))).isEmpty();
+
+        Recorded again = applied("key-0", PAYMENT);
+        assertThat(again.id()).isNotEqualTo(lost);
+        assertThat(world.await(gateway.find(lost)).orElseThrow().recorded()).isEqualTo(again);
+        applied("refund", refund);
+        assertThat(world.await(gateway.timeline(lost))).hasSize(2);
+        assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.APPLIED);
+    }
+
+    @Test
+    void aLostIdWhoseRequestIsNowRefusedFindsNothing() {
+        TransactionId lost = send(PAYMENT);
+        restore();
+        applied("spend", new Order.Transfer("ann", "funding:USD", 1000, USD, NONE));
+        assertThat(world.await(gateway.submit("key-0", PAYMENT))).isInstanceOf(Outcome.Refused.class);
+        assertThat(world.await(gateway.submit("refund", new Order.Refund(lost, "", 30, NONE))))
+                .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.PAYMENT_NOT_FOUND), false));
+        assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+    }
+
+    private void restore() {
+        for (int shard = 0; shard < backup.size(); shard++) {
+            world.shards.get(shard).goBackTo(backup.get(shard));
+        }
+        world.setReachable(3, false);
+        world.map = world.genesis;
+        gateway = world.newGateway();
+    }
+
+    private List<Object> accounts() {
+        return Stream.of("ann", "shop", "fees:USD").map(id -> world.await(gateway.account(id)).orElseThrow())
+                .<Object>map(view -> List.of(view.balance(), view.held())).toList();
+    }
+
+    private static Order hold() {
+        return new Order.Hold("ann", "shop", 50, USD, 600, NONE);
+    }
+
+    private TransactionId send(Order order) {
+        String key = "key-" + sent.size();
+        sent.put(key, order);
+        return applied(key, order).id();
+    }
+
+    private Recorded applied(String key, Order order) {
+        return ((Outcome.Applied<Recorded>) world.await(gateway.submit(key, order))).value();
+    }
+}
