@@ -3,8 +3,12 @@ package org.payledger.server.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.payledger.server.auth.Secrets;
+import org.payledger.storage.files.Disk;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Where each of a node's files lives. All that the node stores is under {@link #data}. */
@@ -78,6 +82,26 @@ public record NodeDirectory(Path root) {
             throw new IOException(root + " has no node.json: give a node's directory, as `payledger init` writes them");
         }
         return ConfigFiles.read(config(), NodeConfig.FORMAT, NodeConfig.class);
+    }
+
+    /**
+     * Makes durable all that the node needs to start again. Whatever copied or edited the directory need not have, and
+     * a node that has acknowledged payments must not lose its configuration or its log to a power failure.
+     */
+    public void sync() throws IOException {
+        NodeConfig.TlsFiles tls = readConfig().tls();
+        Disk.createDirectories(data());
+        // The stores are rebuilt at every start.
+        for (Path entry : Disk.list(data())) {
+            if (!entry.equals(store(0).getParent())) Disk.syncTree(entry);
+        }
+        Disk.sync(data());
+        var files = new ArrayList<>(List.of(config(), firstMap(), jvmOptions()));
+        if (tls != null)
+            Stream.of(tls.authority(), tls.certificate(), tls.key()).map(root::resolve).forEach(files::add);
+        for (Path file : files)
+            Disk.syncTree(file);
+        Disk.syncParents(config());
     }
 
     /** Changes {@code node.json}, unless the result is invalid. A running node does not notice. */

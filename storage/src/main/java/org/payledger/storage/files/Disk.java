@@ -21,6 +21,28 @@ public final class Disk {
         }
     }
 
+    /** Makes a file, or a directory with all in it, durable. What may not be read, such as lost+found, is not ours. */
+    public static void syncTree(Path root) throws IOException {
+        if (!Files.isReadable(root)) return;
+        if (Files.isDirectory(root)) {
+            for (Path entry : list(root))
+                syncTree(entry);
+        } else if (!Files.isRegularFile(root)) {
+            return;
+        }
+        sync(root);
+    }
+
+    /** Makes the names that lead to a file durable, up to the root of its file system. */
+    public static void syncParents(Path file) throws IOException {
+        Path real = file.toRealPath();
+        Object device = Files.getAttribute(real, "unix:dev");
+        for (Path parent = real.getParent(); parent != null
+                && Files.getAttribute(parent, "unix:dev").equals(device); parent = parent.getParent()) {
+            if (Files.isReadable(parent)) sync(parent);
+        }
+    }
+
     /** Creates a directory and its missing parents, durably. */
     public static void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.net.Address;
@@ -96,13 +97,30 @@ public record ClusterDirectory(Path root) {
             draft.write(map, sites, access, security, jvmOptions);
             for (int shard = 0; shard < map.placements().size(); shard++)
                 draft.found(map, shard, seed);
+            Disk.syncTree(draft.root);
             for (Path file : Disk.list(draft.root))
                 Files.move(file, root.resolve(file.getFileName()));
         } finally {
             Disk.deleteTree(draft.root);
         }
+        // The file that says that there is a cluster must not reach the disk before the cluster does.
+        Disk.sync(root);
         ConfigFiles.write(accessFile(), access);
+        Disk.syncParents(root);
         return map;
+    }
+
+    /** Replaces the credentials of a cluster that has never run. Those that are null stay. */
+    void setCredentials(@Nullable String apiKey, @Nullable String webhookSecret) throws IOException {
+        Access old = access();
+        var access = new Access(old.urls(), Objects.requireNonNullElse(apiKey, old.apiKey()),
+                Objects.requireNonNullElse(webhookSecret, old.webhookSecret()), old.ca());
+        if (access.equals(old)) return;
+        for (int id : nodes()) {
+            node(id).editConfig(json -> json.put("api_key_hash", Secrets.hash(access.apiKey()))
+                    .putArray("webhook_secrets").add(access.webhookSecret()));
+        }
+        ConfigFiles.write(accessFile(), access);
     }
 
     /** The settings of a node here, from which those of a new one are made. */
@@ -200,7 +218,7 @@ public record ClusterDirectory(Path root) {
         return (advertised.isLoopback() ? advertised : new Address("0.0.0.0", advertised.port())).toString();
     }
 
-    private static void createPrivately(Path directory) throws IOException {
+    static void createPrivately(Path directory) throws IOException {
         if (Files.isDirectory(directory)) return;
         Disk.createDirectories(directory);
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));

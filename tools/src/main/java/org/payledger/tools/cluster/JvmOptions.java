@@ -3,6 +3,7 @@ package org.payledger.tools.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Locale;
 
 /** The contents of a node's {@code jvm.options}, and the number of shards that suits a machine. */
 public final class JvmOptions {
@@ -57,11 +58,11 @@ public final class JvmOptions {
         long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 8192);
         int cores = Math.ceilDiv(CORES, nodes);
-        return COMMON + (cores < MANY_CORES ? FEW : MANY) + """
+        return COMMON + (cores < MANY_CORES ? FEW : MANY) + String.format(Locale.ROOT, """
                 -XX:ActiveProcessorCount=%d
                 -Xms%dm
                 -Xmx%dm
-                """.formatted(cores, heapMb, heapMb);
+                """, cores, heapMb, heapMb);
     }
 
     /** Every node leads as many shards. More would thin the batches, and fewer would leave cores idle. */

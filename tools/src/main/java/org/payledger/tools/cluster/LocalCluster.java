@@ -32,7 +32,7 @@ import org.payledger.tools.cli.HttpClients;
 
 /**
  * A cluster on this machine, with one child process for each node. Each writes its output to {@code log} in its
- * directory. Closing it, or the end of this process by a signal, stops the children. Thread-safe.
+ * directory. Closing it, or the end of this process in any way, stops the children. Thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
@@ -139,7 +139,8 @@ public final class LocalCluster implements AutoCloseable {
                         "@" + directory(node).jvmOptions()));
         String extra = Objects.requireNonNullElse(System.getenv("PAYLEDGER_JAVA_OPTS"), "").strip();
         if (!extra.isEmpty()) command.addAll(List.of(extra.split("\\s+")));
-        command.addAll(List.of("org.payledger.tools.Main", "node", "--dir", directory(node).root().toString()));
+        command.addAll(
+                List.of("org.payledger.tools.Main", "node", "--child", "--dir", directory(node).root().toString()));
         var builder = new ProcessBuilder(command).redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));

@@ -1,6 +1,7 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -15,8 +16,15 @@ import picocli.CommandLine.Option;
 /** {@code payledger node}. */
 @Command(name = "node", description = "Run one node. SIGTERM hands its shards over, then stops it.")
 public final class NodeCommand implements Callable<Integer> {
+    private static final int AS_IF_BY_SIGTERM = 143;
+
     @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory, from init or up.")
     private Path dir;
+
+    /** The parent holds the node's standard input, which therefore ends when the parent does, even by SIGKILL. */
+    @Option(names = "--child", hidden = true)
+    private boolean child;
+    private volatile boolean orphaned;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -25,16 +33,28 @@ public final class NodeCommand implements Callable<Integer> {
                 (thread, failure) -> LoggerFactory.getLogger(Node.class).error("Thread {} failed", thread.getName(),
                         failure));
         var directory = new NodeDirectory(dir);
+        directory.sync();
         try {
             Node node = new Node(directory);
-            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, directory), "stop"));
         } catch (BindException e) {
             throw new CommandFailure(
                     "cannot listen for clients on " + directory.readConfig().httpListen() + ": " + e.getMessage());
         } catch (UnknownFormat e) {
             throw new CommandFailure(String.valueOf(e.getMessage()));
         }
-        Thread.currentThread().join();
-        return 0;
+        if (!child) Thread.currentThread().join();
+        System.in.transferTo(OutputStream.nullOutputStream());
+        orphaned = true;
+        return AS_IF_BY_SIGTERM;
+    }
+
+    private void stop(Node node, NodeDirectory directory) {
+        node.close();
+        try {
+            if (orphaned) new TemporaryCluster(directory.root().resolve("..").normalize()).removeIfIdle();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(Node.class).warn("Could not delete the temporary cluster", e);
+        }
     }
 }

@@ -3,13 +3,17 @@ package org.payledger.tools.cluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.auth.Secrets;
+import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.ConfigFiles;
@@ -17,6 +21,7 @@ import org.payledger.server.node.PidFile;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.demo.Demo;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,9 +37,9 @@ public final class UpCommand implements Callable<Integer> {
     private @Nullable Integer nodes;
 
     @Option(names = "--dir", paramLabel = "D", description = "Where the cluster is kept. Default: .payledger")
-    private Path dir = Path.of(".payledger");
+    private @Nullable Path dir;
 
-    @Option(names = "--port", paramLabel = "P", description = "The first of two ports a node. Default: 7400")
+    @Option(names = "--port", paramLabel = "P", description = "The first of two ports a node. Default: 7400. 0 picks free ones.")
     private @Nullable Integer port;
 
     @Option(names = "--tls", description = "Use TLS, as a cluster on separate machines does.")
@@ -43,26 +48,41 @@ public final class UpCommand implements Callable<Integer> {
     @Option(names = "--demo", description = "Make live traffic, with the simulated processor.")
     private boolean demo;
 
+    @Option(names = "--temporary", description = "For tests: start empty, and delete everything at the end. Default: a new directory and free ports.")
+    private boolean temporary;
+    @Option(names = "--api-key", paramLabel = "KEY", description = "For tests: the first API key, plk_ and 48 hex digits. Default: random")
+    private @Nullable String apiKey;
+    @Option(names = "--webhook-secret", paramLabel = "SECRET", description = "For tests: whsec_ and random bytes in Base64. Default: random")
+    private @Nullable String webhookSecret;
     @Mixin
     private LedgerOptions ledger;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var directory = new ClusterDirectory(dir);
+        requireValidCredentials();
+        Path root = dir != null ? dir : temporary ? Files.createTempDirectory("payledger") : Path.of(".payledger");
+        var directory = new ClusterDirectory(root);
+        var cleanUp = new Thread(() -> cleanUp(directory), "clean-up");
+        if (temporary) {
+            new TemporaryCluster(root).reset();
+            Runtime.getRuntime().addShutdownHook(cleanUp);
+        }
         if (!directory.holdsCluster()) {
-            LocalCluster.found(dir, Objects.requireNonNullElse(nodes, 3), ledger,
-                    Objects.requireNonNullElse(port, 7400), tls);
+            LocalCluster.found(root, Objects.requireNonNullElse(nodes, 3), ledger,
+                    Objects.requireNonNullElse(port, temporary ? 0 : 7400), tls);
+            directory.setCredentials(apiKey, webhookSecret);
+            if (temporary) new TemporaryCluster(root).keepWitnessesInside();
         }
         ClusterMap map = Maps.load(directory.model()).current();
         requireSameAs(map, directory);
-        try (var cluster = new LocalCluster(dir)) {
+        try (var cluster = new LocalCluster(root)) {
             Demo traffic = demo
                     ? new Demo(new Demo.Target(cluster.urls(), cluster.ca(), cluster.apiKey(), cluster.webhookSecret(),
                             cluster.nodes().stream().map(cluster::directory).toList()))
                     : null;
             cluster.startAll();
-            Runtime.getRuntime()
-                    .addShutdownHook(new Thread(() -> stopRestartedNodes(directory), "stop-restarted-nodes"));
+            // Until now, a running node might have been that of another `up` in the same directory.
+            if (!temporary) Runtime.getRuntime().addShutdownHook(cleanUp);
             PrintWriter out = spec.commandLine().getOut();
             out.printf("ready: %s%n", cluster.urls().stream().map(URI::toString).collect(Collectors.joining(" ")));
             out.printf("%d shards, with %s. The API key is in %s. Ctrl-C stops the cluster.%n", map.placements().size(),
@@ -78,6 +98,16 @@ public final class UpCommand implements Callable<Integer> {
         return 0;
     }
 
+    private void requireValidCredentials() {
+        if (apiKey != null && !Secrets.looksLikeApiKey(apiKey))
+            throw new CommandFailure("--api-key must be plk_ and 48 hex digits", ExitCode.USAGE);
+        try {
+            if (webhookSecret != null) new WebhookVerifier(List.of(webhookSecret), InstantSource.system());
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("--webhook-secret: " + e.getMessage(), ExitCode.USAGE);
+        }
+    }
+
     /** A private page that opens the console signed in. Printing such a link would put the key in logs. */
     private static Path writeConsoleLink(LocalCluster cluster) throws IOException {
         Path page = cluster.root().resolve("console.html");
@@ -91,11 +121,14 @@ public final class UpCommand implements Callable<Integer> {
         LedgerOptions.same("--nodes", nodes == null || nodes == map.present().size());
         LedgerOptions.same("--port", port == null || port == 0 || port == URI.create(map.member(0).url()).getPort());
         LedgerOptions.same("--tls", !tls || directory.access().ca() != null);
+        LedgerOptions.same("--api-key", apiKey == null || apiKey.equals(directory.access().apiKey()));
+        LedgerOptions.same("--webhook-secret",
+                webhookSecret == null || webhookSecret.equals(directory.access().webhookSecret()));
         if (!map.present().getFirst().peer().isLoopback())
-            throw new CommandFailure(dir + " holds a cluster for other machines");
+            throw new CommandFailure(directory.root() + " holds a cluster for other machines");
         for (int node : directory.nodes()) {
             if (PidFile.holder(directory.node(node)).isPresent())
-                throw new CommandFailure("node " + node + " of " + dir + " is already running");
+                throw new CommandFailure("node " + node + " of " + directory.root() + " is already running");
         }
     }
 
@@ -110,14 +143,15 @@ public final class UpCommand implements Callable<Integer> {
     }
 
     /** A node that was started again with {@code payledger node} is no child of this process, but is part of the cluster. */
-    private void stopRestartedNodes(ClusterDirectory directory) {
+    private void cleanUp(ClusterDirectory directory) {
         try {
             List<ProcessHandle> running = new ArrayList<>();
             for (int node : directory.nodes())
                 PidFile.holder(directory.node(node)).ifPresent(running::add);
             LocalCluster.stop(running);
+            if (temporary) new TemporaryCluster(directory.root()).removeIfIdle();
         } catch (IOException e) {
-            spec.commandLine().getErr().println("Could not look for restarted nodes: " + e.getMessage());
+            spec.commandLine().getErr().println("Could not clean up: " + e.getMessage());
         }
     }
 }

@@ -1,0 +1,51 @@
+package org.payledger.tools.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.payledger.server.node.PidFile;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.cli.CommandFailure;
+
+/** The directory of {@code up --temporary}. A file marks it as one, and no directory without that file is deleted. */
+record TemporaryCluster(Path root) {
+    /** Makes the directory, empty but for its mark, in place of what an earlier run may have left. */
+    void reset() throws IOException {
+        removeIfIdle();
+        if (Files.exists(root) && !Disk.list(root).isEmpty()) {
+            throw new CommandFailure(
+                    root + " is in use or not empty, and --temporary would delete it: give another --dir");
+        }
+        ClusterDirectory.createPrivately(root);
+        Files.writeString(mark(), "This cluster is deleted when it stops.\n");
+    }
+
+    /** A witness would otherwise outlive its node in the machine's memory, even if all the processes are killed. */
+    void keepWitnessesInside() throws IOException {
+        var directory = new ClusterDirectory(root);
+        for (int node : directory.nodes())
+            directory.node(node).editConfig(json -> json.putObject("tuning").put("witness_directory", "witness"));
+    }
+
+    /** Deletes the cluster if it is a temporary one and none of its nodes runs. Processes that call this take turns. */
+    void removeIfIdle() throws IOException {
+        try (FileChannel mark = FileChannel.open(mark(), StandardOpenOption.WRITE)) {
+            mark.lock();
+            if (!Files.exists(mark())) return;
+            var directory = new ClusterDirectory(root);
+            for (int node : directory.nodes()) {
+                if (PidFile.holder(directory.node(node)).isPresent()) return;
+            }
+            Disk.deleteTree(root.toRealPath());
+        } catch (NoSuchFileException _) {
+            // It is not temporary, or another process has deleted it.
+        }
+    }
+
+    private Path mark() {
+        return root.resolve("payledger-temporary");
+    }
+}
