@@ -18,6 +18,7 @@
     <module>ledger</module>
     <module>storage</module>
     <module>net</module>
+    <module>simulator</module>
     <module>consensus</module>
     <module>server</module>
     <module>client</module>
@@ -80,6 +81,12 @@
         <groupId>org.payledger</groupId>
         <artifactId>payledger-net</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.payledger</groupId>
+        <artifactId>payledger-simulator</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.payledger</groupId>

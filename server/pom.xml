@@ -67,5 +67,9 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-simulator</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -2,7 +2,6 @@ package org.payledger.net;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,15 +12,15 @@ final class Complaints {
     private static final Logger LOG = LoggerFactory.getLogger(Complaints.class);
     private static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private final AtomicLong lastNanos = new AtomicLong(System.nanoTime() - GAP_NANOS);
+    private boolean complained;
+    private long lastNanos;
 
-    void about(String peer, @Nullable Throwable cause) {
+    synchronized void about(String peer, @Nullable Throwable cause, long nowNanos) {
         // A peer that is merely down is reported by those who miss it.
         if (cause == null || (cause instanceof IOException && !(cause instanceof SSLException))) return;
-        long last = lastNanos.get();
-        long now = System.nanoTime();
-        if (now - last >= GAP_NANOS && lastNanos.compareAndSet(last, now)) {
-            LOG.warn("Closed the connection with {}: {}", peer, cause.getMessage());
-        }
+        if (complained && nowNanos - lastNanos < GAP_NANOS) return;
+        complained = true;
+        lastNanos = nowNanos;
+        LOG.warn("Closed the connection with {}: {}", peer, cause.getMessage());
     }
 }

@@ -5,71 +5,72 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends prove that they hold the cluster's secret before any message is parsed. Each sends a greeting (magic,
- * version, its node number, a nonce), then an HMAC over its role and both greetings. All of it has a fixed size. On
- * success this handler fires {@link Done} and removes itself.
+ * Both ends prove that they hold the cluster's secret before any message is parsed. Each sends a greeting (magic, the
+ * oldest and newest versions that it speaks, its node, its process, a nonce), then an HMAC over its role and both
+ * greetings. All of it has a fixed size. On success this handler gives way to a {@link SocketConnection}.
  */
 final class Handshake extends ByteToMessageDecoder {
-    /** The event that says which node is at the other end. */
-    record Done(int node) {}
+    /** Who this end is. */
+    record Identity(int node, long process, byte[] secret) {}
 
-    /** Covers everything that nodes send each other, payloads included. */
-    static final int VERSION = 3;
+    /** Versions cover everything that nodes send each other. Two nodes talk if their ranges meet. */
+    static final int OLDEST_VERSION = 4;
+    static final int NEWEST_VERSION = 4;
     static final int MAGIC = 0x504c_4447;
+
+    private static final int FIRST_RANGED_VERSION = 4;
     private static final int NONCE_BYTES = 16;
-    private static final int GREETING_BYTES = 3 * Integer.BYTES + NONCE_BYTES;
+    private static final int NODE_OFFSET = 3 * Integer.BYTES;
+    private static final int GREETING_BYTES = NODE_OFFSET + Integer.BYTES + Long.BYTES + NONCE_BYTES;
     private static final int PROOF_BYTES = 32;
-    private static final int TIMEOUT_SECONDS = 5;
+    private static final int TIMEOUT_MILLIS = 2_500;
     private static final String ALGORITHM = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final byte[] secret;
     private final boolean connecting;
+    private final CompletableFuture<Connection> result;
     private final byte[] ours;
     private byte @Nullable [] theirs;
-    private boolean over;
 
-    Handshake(int self, byte[] secret, boolean connecting) {
-        this.secret = secret;
+    Handshake(Identity self, boolean connecting, CompletableFuture<Connection> result) {
         this.connecting = connecting;
+        this.result = result;
+        secret = self.secret();
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
-        ours = ByteBuffer.allocate(GREETING_BYTES).putInt(MAGIC).putInt(VERSION).putInt(self).put(nonce).array();
+        ours = ByteBuffer.allocate(GREETING_BYTES).putInt(MAGIC).putInt(OLDEST_VERSION).putInt(NEWEST_VERSION)
+                .putInt(self.node()).putLong(self.process()).put(nonce).array();
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
+    public void handlerAdded(ChannelHandlerContext context) {
         context.writeAndFlush(Unpooled.wrappedBuffer(ours));
-        context.executor().schedule(() -> {
-            if (!over) context.close();
-        }, TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        context.fireChannelActive();
+        context.executor().schedule(() -> fail(context, new SocketTimeoutException("it did not greet in time")),
+                TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws GeneralSecurityException {
-        if (over) {
+        if (result.isDone()) {
             in.skipBytes(in.readableBytes());
         } else if (theirs == null) {
+            if (in.readableBytes() >= NODE_OFFSET) checkVersions(in);
             if (in.readableBytes() < GREETING_BYTES) return;
-            if (in.getInt(in.readerIndex()) != MAGIC) {
-                throw refuse("it does not speak payledger's protocol, or only one of the two ends uses TLS");
-            }
-            int version = in.getInt(in.readerIndex() + Integer.BYTES);
-            if (version != VERSION) {
-                throw refuse("it speaks protocol version " + version + ", and this node knows only version " + VERSION);
-            }
             theirs = new byte[GREETING_BYTES];
             in.readBytes(theirs);
             context.writeAndFlush(Unpooled.wrappedBuffer(proof(connecting, ours, theirs)));
@@ -77,17 +78,42 @@ final class Handshake extends ByteToMessageDecoder {
             byte[] given = new byte[PROOF_BYTES];
             in.readBytes(given);
             if (!MessageDigest.isEqual(given, proof(!connecting, theirs, ours))) {
-                throw refuse("it does not hold this cluster's peer secret");
+                throw new DecoderException("it does not hold this cluster's peer secret");
             }
-            over = true;
-            context.fireUserEventTriggered(new Done(ByteBuffer.wrap(theirs).getInt(2 * Integer.BYTES)));
-            context.pipeline().remove(this);
+            ByteBuffer greeting = ByteBuffer.wrap(theirs).position(NODE_OFFSET);
+            var connection = new SocketConnection(context.channel(), greeting.getInt(), greeting.getLong());
+            context.pipeline().addLast(connection).remove(this);
+            result.complete(connection);
         }
     }
 
-    private DecoderException refuse(String why) {
-        over = true;
-        return new DecoderException(why);
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        fail(context, new SocketException("it closed the connection"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(context, cause);
+    }
+
+    private void fail(ChannelHandlerContext context, Throwable cause) {
+        if (result.completeExceptionally(cause)) context.close();
+    }
+
+    private static void checkVersions(ByteBuf in) {
+        int start = in.readerIndex();
+        if (in.getInt(start) != MAGIC) {
+            throw new DecoderException("it does not speak payledger's protocol, or only one of the two ends uses TLS");
+        }
+        int oldest = in.getInt(start + Integer.BYTES);
+        // Before there were ranges, the next field was the node's number.
+        int newest = oldest < FIRST_RANGED_VERSION ? oldest : in.getInt(start + 2 * Integer.BYTES);
+        if (oldest > NEWEST_VERSION || newest < OLDEST_VERSION) {
+            throw new DecoderException("it speaks protocol version " + oldest + ", and this node knows only "
+                    + OLDEST_VERSION + " to " + NEWEST_VERSION);
+        }
     }
 
     private byte[] proof(boolean proverConnects, byte[] prover, byte[] verifier) throws GeneralSecurityException {

@@ -1,15 +1,16 @@
 package org.payledger.net;
 
-/** Each lane to a peer is its own connection, so that one kind of traffic never queues behind another. */
+/** How a call travels. */
 public enum Lane {
-    /** Small messages whose delay would be taken for a failure: heartbeats, votes and quorum rounds. */
+    /** Straight to the node, in the packets that carry everything else for it. */
     CONTROL,
-    /** Log entries. */
+    /** The same. */
     DATA,
-    /** File transfers. */
+    /** Straight to the node, on a connection of its own, so that it delays nothing else. Any large call goes this way. */
     BULK,
-    /** Calls to shards, which go from every node to every other. They never delay a log entry. */
-    FRAMES,
-    /** The same, where calls are spread over so many links that they wait a little to share packets. */
-    PACED_FRAMES
+    /**
+     * Through the {@link Grid}, for calls that every node makes to every other. One that a node on the way may have lost
+     * is sent again, so it may arrive twice.
+     */
+    ROUTED
 }

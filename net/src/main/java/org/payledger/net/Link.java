@@ -1,162 +1,301 @@
 package org.payledger.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.payledger.net.CallFailed.Reason;
+import org.payledger.runtime.Loop;
+import org.payledger.runtime.Loop.Stage;
 
 /**
- * What both ends of a connection share: reading messages, and gathering the messages that many threads send into one
- * write. Only {@link #send} may be called from outside the link's event loop.
+ * One loop's way to one peer. It writes all that a turn has for that peer at once, and notices when the peer falls
+ * silent. Either node may dial. If both have, both write to the connection that the lower number made, so that data
+ * carries TCP's acknowledgements.
+ *
+ * <p>
+ * A node that dials in is believed only if it is the process that answers at its address. Otherwise a copy of a node's
+ * directory, started elsewhere, could speak and vote in its name.
  */
-abstract class Link extends ByteToMessageDecoder {
-    private static final int WRITE_BYTES = 256 << 10;
-    /** So much is worth a write of its own. */
-    private static final int PACKET_BYTES = 32 << 10;
+final class Link {
+    /** Silence is counted in ticks, so that a pause of this node is not held against another. */
+    static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+    private static final int TICKS_TO_PING = 3;
+    private static final int TICKS_TO_SUSPECT = 5;
+    /** TCP backs off during a partition, so the old connection would stay silent long after the network had healed. */
+    private static final int TICKS_TO_REPLACE = 45;
+    /** How long calls fail at once after a dial did, so that a dead peer is not dialled in a tight loop. */
+    private static final long REDIAL_NANOS = MILLISECONDS.toNanos(25);
+    private static final long IDLE_NANOS = MINUTES.toNanos(5);
+    private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_PAYLOAD_BYTES;
 
-    final EventLoop loop;
-    final Pace pace = new Pace();
-    /** Null until the handshake is done. */
+    private final Endpoint endpoint;
+    private final Loop loop;
+    private final int node;
+    private final boolean bulk;
+    private final Runnable flush = this::flush;
+    private final List<Connection> unproven = new ArrayList<>();
+    private List<Message> outbox = new ArrayList<>();
+    private long unsentBytes;
+    private @Nullable Connection dialled;
+    private @Nullable Connection accepted;
+    private boolean dialling;
+    private @Nullable CallFailed failedDial;
+    private long failedNanos;
+    private long usedNanos;
+    private Loop.@Nullable Timer idleTimer;
+    /** Whether something has been sent that the peer should answer, and nothing heard since. */
+    private boolean awaiting;
+    private int silentTicks;
+    private boolean suspect;
+
+    Link(Endpoint endpoint, int node, boolean bulk) {
+        this.endpoint = endpoint;
+        this.node = node;
+        this.bulk = bulk;
+        loop = endpoint.loop();
+    }
+
+    int node() {
+        return node;
+    }
+
+    /** Queues a message for the end of the turn, or returns why it cannot. */
     @Nullable
-    Channel channel;
-    long lastReadNanos = System.nanoTime();
-    long lastWriteNanos = lastReadNanos;
-    private final Queue<Message> outbox = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean flushDue = new AtomicBoolean();
-    private final Runnable flush = this::offer;
-    private final List<Message> batch = new ArrayList<>();
-    private final AtomicInteger queuedBytes = new AtomicInteger();
-    private @Nullable Future<?> holdEnd;
-    private boolean closed;
-
-    Link(EventLoop loop) {
-        this.loop = loop;
-    }
-
-    abstract void opened(int node);
-
-    abstract void received(Message message);
-
-    /** Called once for each run of sent bytes that has left this process, or never will. */
-    abstract void released(int bytes);
-
-    /** Called once, when the link is no longer of use. */
-    abstract void closed(@Nullable Throwable cause);
-
-    /** How long the queued messages may wait for others to share their packet; 0 to write them now. */
-    abstract long holdNanos();
-
-    /** Called after each write. */
-    abstract void written();
-
-    final void send(Message message) {
+    CallFailed send(Message message) {
+        usedNanos = loop.nanoTime();
+        Connection connection = connection();
+        if (connection == null && !redial()) return failedDial;
+        if (unsentBytes + message.size() > MAX_UNSENT_BYTES || !endpoint.reserve(message.size(), unsentBytes)) {
+            return new CallFailed(Reason.QUEUE_FULL, "too much is waiting for node " + node);
+        }
+        unsentBytes += message.size();
+        if (outbox.isEmpty() && connection != null) loop.defer(Stage.SEND, flush);
         outbox.add(message);
-        queuedBytes.addAndGet(message.size());
-        if (flushDue.compareAndSet(false, true)) execute(flush);
+        if (!awaiting && !message.isAnswer()) {
+            awaiting = true;
+            endpoint.watch(this);
+        }
+        return null;
     }
 
-    /** Writes the queued messages, unless they are to be held. */
-    private void offer() {
-        flushDue.set(false);
-        if (outbox.isEmpty()) return;
-        long holdNanos = closed || queuedBytes.get() >= PACKET_BYTES ? 0 : holdNanos();
-        if (holdNanos <= 0) flush();
-        else if (holdEnd == null) holdEnd = loop.schedule(this::flush, holdNanos, TimeUnit.NANOSECONDS);
+    /** Whether calls may be routed through the peer. Asking keeps up the attempts to reach one that is not well. */
+    boolean isWell() {
+        if (suspect && connection() == null) redial();
+        return !suspect;
     }
 
-    /** Returns false if the network has been closed. */
-    final boolean execute(Runnable task) {
-        try {
-            loop.execute(task);
-            return true;
-        } catch (RejectedExecutionException e) {
-            return false;
+    /** Whether the latest dial failed. */
+    boolean isDown() {
+        return failedDial != null;
+    }
+
+    void accept(Connection connection) {
+        if (isProven(connection)) {
+            adoptAccepted(connection);
+        } else {
+            unproven.add(connection);
+            dial();
         }
     }
 
-    final boolean isClosed() {
-        return closed;
+    /** Counts one tick of silence, and returns whether an answer is still awaited. */
+    boolean tick() {
+        if (!awaiting) return false;
+        silentTicks++;
+        if (silentTicks >= TICKS_TO_SUSPECT) suspect = true;
+        if (connection() == null) return true;
+        if (silentTicks == TICKS_TO_PING) send(Message.PING);
+        if (silentTicks >= TICKS_TO_REPLACE) lose(unreachable("it is silent"));
+        return true;
     }
 
-    final void close(@Nullable Throwable cause) {
-        if (closed) return;
-        closed = true;
-        if (channel != null) channel.close();
-        flush();
-        closed(cause);
+    private @Nullable Connection connection() {
+        return accepted != null && (dialled == null || node < endpoint.self()) ? accepted : dialled;
     }
 
     private void flush() {
-        if (holdEnd != null) holdEnd.cancel(false);
-        holdEnd = null;
-        if (closed) {
-            for (Message message; (message = outbox.poll()) != null;)
-                released(message.size());
-        } else if (channel != null) {
-            while (!outbox.isEmpty())
-                writeBatch(channel);
-            lastWriteNanos = System.nanoTime();
-            channel.flush();
-            written();
-        }
+        Connection connection = connection();
+        if (connection == null || outbox.isEmpty()) return;
+        List<Message> messages = outbox;
+        outbox = new ArrayList<>();
+        long bytes = sizeOf(messages);
+        connection.write(messages, () -> release(bytes));
     }
 
-    private void writeBatch(Channel to) {
-        int size = 0;
-        for (Message message; size < WRITE_BYTES && (message = outbox.poll()) != null; size += message.size()) {
-            batch.add(message);
-        }
-        ByteBuf out = to.alloc().ioBuffer(size);
-        for (Message message : batch)
-            message.writeTo(out);
-        batch.clear();
-        queuedBytes.addAndGet(-size);
-        int written = size;
-        to.write(out).addListener(_ -> released(written));
+    private void release(long bytes) {
+        unsentBytes -= bytes;
+        endpoint.release(bytes);
     }
 
-    @Override
-    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (!(event instanceof Handshake.Done(int node))) return;
-        channel = context.channel();
-        lastReadNanos = System.nanoTime();
-        if (closed) {
-            context.close();
+    /** Returns false if it is too soon after a failure. */
+    private boolean redial() {
+        if (!dialling && failedDial != null && loop.nanoTime() - failedNanos < REDIAL_NANOS) return false;
+        dial();
+        return true;
+    }
+
+    private void dial() {
+        if (dialling) return;
+        dialling = true;
+        // Only a dial that begins after a peer has called shows that its process is not at its address.
+        List<Connection> judged = List.copyOf(unproven);
+        endpoint.dial(node, bulk).whenComplete((connection, failure) -> {
+            dialling = false;
+            if (failure == null) {
+                adoptDialled(connection);
+            } else {
+                missed(failure);
+            }
+            for (Connection caller : List.copyOf(unproven))
+                judge(caller, judged.contains(caller));
+        });
+    }
+
+    private void judge(Connection caller, boolean finalVerdict) {
+        if (isProven(caller)) {
+            unproven.remove(caller);
+            adoptAccepted(caller);
+        } else if (finalVerdict) {
+            unproven.remove(caller);
+            var why = new IllegalStateException("node " + endpoint.self() + " does not find the caller at node " + node
+                    + "'s address. It may be a copy of that node, or not be reachable there");
+            endpoint.complain(node, why);
+            caller.write(
+                    List.of(Message.onLink(Message.Kind.GOODBYE, String.valueOf(why.getMessage()).getBytes(UTF_8))),
+                    () -> {});
+            caller.close();
         } else {
-            opened(node);
-            flush();
+            dial();
         }
     }
 
-    @Override
-    protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        lastReadNanos = System.nanoTime();
-        for (Message message; !closed && (message = Message.readFrom(in)) != null;)
-            received(message);
-        if (closed) in.skipBytes(in.readableBytes());
-        else if (holdEnd != null) offer();
+    /** A node that this one's map does not list yet must be heard, since it may bring the newer map. */
+    private boolean isProven(Connection caller) {
+        return Objects.equals(endpoint.processes().get(node), caller.process()) || !endpoint.isListed(node);
     }
 
-    @Override
-    public final void channelInactive(ChannelHandlerContext context) throws Exception {
-        super.channelInactive(context);
-        close(null);
+    private void adoptDialled(Connection connection) {
+        forgetOtherProcess(connection);
+        if (dialled != null) dialled.close();
+        dialled = connection;
+        opened(connection);
     }
 
-    @Override
-    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        close(cause);
-        context.close();
+    private void adoptAccepted(Connection connection) {
+        forgetOtherProcess(connection);
+        // An earlier one stays open, since a peer with more loops than this node makes several.
+        accepted = connection;
+        opened(connection);
+    }
+
+    private void forgetOtherProcess(Connection fresh) {
+        Connection old = connection();
+        if (old != null && old.process() != fresh.process()) disconnect(unreachable("it has restarted"));
+    }
+
+    private void opened(Connection connection) {
+        endpoint.processes().put(node, connection.process());
+        failedDial = null;
+        suspect = false;
+        silentTicks = 0;
+        if (idleTimer == null) idleTimer = loop.schedule(IDLE_NANOS, this::closeIfIdle);
+        loop.defer(Stage.SEND, flush);
+        connection.start(new Reader(connection));
+    }
+
+    private void missed(Throwable failure) {
+        endpoint.complain(node, failure);
+        if (connection() != null) return;
+        suspect = true;
+        failedNanos = loop.nanoTime();
+        failedDial = unreachable(failure.getMessage());
+        List<Message> stranded = outbox.stream().filter(Message::isRoutedRequest).toList();
+        disconnect(failedDial);
+        stranded.forEach(request -> loop.execute(() -> endpoint.route(request)));
+    }
+
+    /** Dials at once, since that shows whether the peer has died. */
+    private void lose(CallFailed why) {
+        disconnect(why);
+        if (loop.nanoTime() - usedNanos < TICKS_TO_REPLACE * TICK_NANOS) dial();
+    }
+
+    private void disconnect(CallFailed why) {
+        if (dialled != null) dialled.close();
+        if (accepted != null) accepted.close();
+        dialled = null;
+        accepted = null;
+        awaiting = false;
+        silentTicks = 0;
+        release(sizeOf(outbox));
+        outbox.clear();
+        endpoint.failCalls(this, why);
+    }
+
+    private void closeIfIdle() {
+        idleTimer = null;
+        if (loop.nanoTime() - usedNanos >= IDLE_NANOS) {
+            disconnect(unreachable("the link was idle"));
+        } else {
+            idleTimer = loop.schedule(IDLE_NANOS, this::closeIfIdle);
+        }
+    }
+
+    private CallFailed unreachable(@Nullable String why) {
+        return new CallFailed(Reason.UNREACHABLE, "node " + node + " is unreachable" + (why == null ? "" : ": " + why));
+    }
+
+    private static long sizeOf(List<Message> messages) {
+        long bytes = 0;
+        for (Message message : messages)
+            bytes += message.size();
+        return bytes;
+    }
+
+    private final class Reader implements Connection.Listener {
+        private final Connection connection;
+
+        Reader(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void heard() {
+            usedNanos = loop.nanoTime();
+            awaiting = false;
+            silentTicks = 0;
+            suspect = false;
+        }
+
+        @Override
+        public void received(Message message) {
+            switch (message.kind()) {
+                case PING -> connection.write(List.of(Message.PONG), () -> {});
+                case PONG, UNKNOWN -> {
+                }
+                case GOODBYE -> {
+                    connection.close();
+                    var why = new IllegalStateException(new String(message.payload(), UTF_8));
+                    if (isInUse()) disconnect(unreachable(why.getMessage()));
+                    missed(why);
+                }
+                case ONE_WAY, REQUEST, REPLY, REFUSAL, UNDELIVERABLE -> endpoint.received(message, bulk);
+            }
+        }
+
+        @Override
+        public void closed(@Nullable Throwable cause) {
+            endpoint.complain(node, cause);
+            if (isInUse()) lose(unreachable(cause == null ? null : cause.getMessage()));
+        }
+
+        private boolean isInUse() {
+            return Objects.equals(connection, dialled) || Objects.equals(connection, accepted);
+        }
     }
 }

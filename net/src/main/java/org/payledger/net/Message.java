@@ -2,70 +2,125 @@ package org.payledger.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit on the wire: payload length (4 bytes), kind (1), service (1), call id (8), the payload's CRC-32C (4), the
- * CRC-32C of those 18 bytes (4), then the payload. The header has its own checksum so that a damaged length is never
- * waited for.
+ * The unit on the wire: the payload's length (4 bytes), kind (1), service (1), way (1), hops (1), sender (4), receiver
+ * (4), call id (8), the body's CRC-32C (4), the CRC-32C of those 28 bytes (4), then the body: a node for each hop
+ * (4), and the payload. The header has its own checksum so that a damaged length is never waited for.
+ *
+ * @param way which of the grid's paths it takes, or {@link #DIRECT}
+ * @param via the nodes that have passed a request on, or that have yet to pass its answer back
+ * @param id pairs a reply with its request; its low bits name the caller's loop
  */
-record Message(Kind kind, int service, long id, byte[] payload) {
-    enum Kind {
-        REQUEST, REPLY, REFUSAL, PING, PONG,
-        /** A request whose reply may be held for others to share its packet. */
-        PACED_REQUEST
+public record Message(Kind kind, int service, int way, int[] via, int from, int to, long id, byte[] payload) {
+    /** The wire carries the ordinal. A node ignores a kind that it does not know. */
+    public enum Kind {
+        ONE_WAY, REQUEST, REPLY,
+        /** Answers a request with the reason why it was not served. */
+        REFUSAL,
+        /** Answers a request that a node on its way could not deliver. */
+        UNDELIVERABLE, PING, PONG,
+        /** Says why the connection is about to close. */
+        GOODBYE, UNKNOWN
     }
 
-    static final int HEADER_BYTES = 22;
-    static final Message PING = new Message(Kind.PING, 0, 0, new byte[0]);
-    static final Message PONG = new Message(Kind.PONG, 0, 0, new byte[0]);
+    static final int DIRECT = -1;
+    static final int HEADER_BYTES = 32;
+    static final int[] NO_HOPS = {};
+    static final Message PING = onLink(Kind.PING, new byte[0]);
+    static final Message PONG = onLink(Kind.PONG, new byte[0]);
+
     private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
+    private static final int BODY_CHECKSUM_OFFSET = CHECKED_BYTES - Integer.BYTES;
+    private static final int HOPS_OFFSET = 7;
     private static final Kind[] KINDS = Kind.values();
 
-    int size() {
-        return HEADER_BYTES + payload.length;
+    /** A message for whoever is at the other end of a connection. */
+    static Message onLink(Kind kind, byte[] payload) {
+        return new Message(kind, 0, DIRECT, NO_HOPS, 0, 0, 0, payload);
+    }
+
+    boolean isAnswer() {
+        return kind == Kind.REPLY || kind == Kind.REFUSAL || kind == Kind.UNDELIVERABLE;
+    }
+
+    Message answer(Kind how, int answerer, byte[] answer) {
+        return new Message(how, service, way, via, answerer, from, id, answer);
+    }
+
+    Message passedOnBy(int node) {
+        int[] next = Arrays.copyOf(via, via.length + (isAnswer() ? -1 : 1));
+        if (!isAnswer()) next[via.length] = node;
+        return new Message(kind, service, way, next, from, to, id, payload);
+    }
+
+    Message by(int otherWay) {
+        return new Message(kind, service, otherWay, via, from, to, id, payload);
+    }
+
+    boolean isRoutedRequest() {
+        return kind == Kind.REQUEST && way != DIRECT;
+    }
+
+    /** An answer retraces its request's steps, which were open a moment ago. */
+    int stepBack() {
+        return via.length == 0 ? to : via[via.length - 1];
+    }
+
+    /** The request as if it had come directly, so that its answer goes directly. */
+    Message straight() {
+        return new Message(kind, service, DIRECT, NO_HOPS, from, to, id, payload);
+    }
+
+    public int size() {
+        return HEADER_BYTES + via.length * Integer.BYTES + payload.length;
     }
 
     void writeTo(ByteBuf out) {
         int start = out.writerIndex();
-        out.writeInt(payload.length).writeByte(kind.ordinal()).writeByte(service).writeLong(id);
-        out.writeInt(checksum(payload));
-        out.writeInt(headerChecksum(out, start)).writeBytes(payload);
+        out.writeInt(payload.length).writeByte(kind.ordinal()).writeByte(service).writeByte(way).writeByte(via.length)
+                .writeInt(from).writeInt(to).writeLong(id).writeZero(2 * Integer.BYTES);
+        for (int node : via)
+            out.writeInt(node);
+        out.writeBytes(payload);
+        out.setInt(start + BODY_CHECKSUM_OFFSET, checksum(out, start + HEADER_BYTES, size() - HEADER_BYTES));
+        out.setInt(start + CHECKED_BYTES, checksum(out, start, CHECKED_BYTES));
     }
 
     /** Takes the next message from the buffer, or returns null and takes nothing if it is not all there yet. */
     static @Nullable Message readFrom(ByteBuf in) {
         if (in.readableBytes() < HEADER_BYTES) return null;
         int start = in.readerIndex();
-        if (in.getInt(start + CHECKED_BYTES) != headerChecksum(in, start)) {
+        if (in.getInt(start + CHECKED_BYTES) != checksum(in, start, CHECKED_BYTES)) {
             throw new CorruptedFrameException("a message's header fails its checksum");
         }
         int length = in.getInt(start);
-        int kind = in.getUnsignedByte(start + 4);
-        if (length < 0 || length > Network.MAX_PAYLOAD_BYTES || kind >= KINDS.length) {
-            throw new CorruptedFrameException("a message has kind " + kind + " and length " + length);
+        if (length < 0 || length > Network.MAX_PAYLOAD_BYTES) {
+            throw new CorruptedFrameException("a message has length " + length);
         }
-        if (in.readableBytes() < HEADER_BYTES + length) return null;
-        byte[] payload = new byte[length];
-        in.getBytes(start + HEADER_BYTES, payload);
-        if (in.getInt(start + 14) != checksum(payload)) {
-            throw new CorruptedFrameException("a message's payload fails its checksum");
+        int hops = in.getUnsignedByte(start + HOPS_OFFSET);
+        int bodyBytes = hops * Integer.BYTES + length;
+        if (in.readableBytes() < HEADER_BYTES + bodyBytes) return null;
+        if (in.getInt(start + BODY_CHECKSUM_OFFSET) != checksum(in, start + HEADER_BYTES, bodyBytes)) {
+            throw new CorruptedFrameException("a message's body fails its checksum");
         }
-        var message = new Message(KINDS[kind], in.getUnsignedByte(start + 5), in.getLong(start + 6), payload);
-        in.skipBytes(message.size());
+        in.skipBytes(Integer.BYTES);
+        var message = new Message(KINDS[Math.min(in.readUnsignedByte(), Kind.UNKNOWN.ordinal())],
+                in.readUnsignedByte(), in.readByte(), new int[in.readUnsignedByte()], in.readInt(), in.readInt(),
+                in.readLong(), new byte[length]);
+        in.skipBytes(2 * Integer.BYTES);
+        for (int hop = 0; hop < hops; hop++)
+            message.via[hop] = in.readInt();
+        in.readBytes(message.payload);
         return message;
     }
 
-    private static int checksum(byte[] payload) {
+    private static int checksum(ByteBuf buffer, int start, int length) {
         var crc = new CRC32C();
-        crc.update(payload);
-        return (int) crc.getValue();
-    }
-
-    private static int headerChecksum(ByteBuf buffer, int start) {
-        var crc = new CRC32C();
-        crc.update(buffer.nioBuffer(start, CHECKED_BYTES));
+        crc.update(buffer.nioBuffer(start, length));
         return (int) crc.getValue();
     }
 }

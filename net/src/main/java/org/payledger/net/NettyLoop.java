@@ -137,14 +137,20 @@ public final class NettyLoop implements Loop {
         Executor runner = NettyLoop::runLogged;
         Runnable tasks = () -> events.runNonBlockingTasks(TASKS_NANOS);
         while (!events.isTerminated()) {
-            // No packet wakes a loop that is resting, so all that arrives meanwhile shares the next turn.
-            LockSupport.parkNanos(budget.restNanos(nanoTime()));
+            rest();
             events.run(stages.isEmpty() ? UNTIL_WOKEN : NO_WAIT, TASKS_NANOS);
             if (!events.isShuttingDown()) stages.run(runner, tasks);
         }
     }
 
-    private static void runLogged(Runnable task) {
+    /** Goes on with work that it already has. No packet wakes it, so all that arrives meanwhile shares the next turn. */
+    private void rest() {
+        for (long left; (left = budget.restNanos(nanoTime())) > 0;) {
+            if (events.runNonBlockingTasks(left) == 0) LockSupport.parkNanos(left);
+        }
+    }
+
+    static void runLogged(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error e) {

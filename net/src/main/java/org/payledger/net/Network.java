@@ -3,12 +3,12 @@ package org.payledger.net;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One node's view of its peers, which it knows by number. Any thread may call it. Handlers run and futures complete on
- * the network's own threads, so neither may block. Arrays belong to the receiver once handed over.
+ * One node's view of its peers, which it knows by number. Any thread may call it, and a loop does so without a lock.
+ * Handlers run on any of the node's loops, so they must not block. Arrays belong to the receiver once handed over.
  *
  * <p>
- * Requests that one thread sends to one node on one lane arrive in order, at most once each. Requests that are waiting
- * together leave in one write, whichever service they are for.
+ * All that a loop sends to one neighbour in one turn leaves in one write, whichever service it is for. Messages
+ * usually arrive in order.
  */
 public interface Network {
     /** The largest request or reply. */
@@ -41,8 +41,9 @@ public interface Network {
     void serve(Service service, Handler handler);
 
     /**
-     * Sends a request, connecting first if need be, and never blocks or throws. The future fails with
-     * {@link CallFailed} at the timeout, or as soon as the connection fails. A call to {@link #self} uses no socket.
+     * Sends a request, connecting first if need be, and never blocks or throws. The future completes on the caller's
+     * loop, or else on the node's first, and never inline. It fails with {@link CallFailed} at the timeout, or as soon
+     * as the node is known to be out of reach. A call to {@link #self} uses no socket.
      */
     CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeoutMillis);
 
@@ -59,7 +60,7 @@ public interface Network {
         call(node, service, Lane.DATA, message, 1_000);
     }
 
-    /** Whether a node's connection was refused or reset and has not come back, as when its process has died. */
+    /** Whether the calling loop's latest attempt to connect to a node failed, as it does moments after a kill. */
     default boolean isDown(int node) {
         return false;
     }

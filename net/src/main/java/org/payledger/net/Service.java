@@ -12,8 +12,8 @@ public enum Service {
     CLUSTER,
     /** Comparing replicas, and verifying the ledger. */
     AUDIT,
-    /** Frames on their way to another node. */
-    RELAY,
     /** Reads of widely split accounts. */
-    SWEEP
+    SWEEP,
+    /** The network's own questions about calls that may have been lost. */
+    INQUIRY
 }

@@ -25,7 +25,7 @@ final class ArchitectureTest {
             server.http          | ledger.gateway
             server.auth          | server.http ledger.gateway ledger.model ledger.codec storage.files
             server.api           | server.http server.auth ledger.gateway ledger.model
-            server.routing       | server.host ledger.gateway ledger.codec net
+            server.routing       | server.host ledger.gateway ledger.codec net runtime
             server.host          | server.config ledger.* consensus storage storage.files
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model

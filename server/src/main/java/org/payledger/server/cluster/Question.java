@@ -35,8 +35,7 @@ sealed interface Question {
     record Reports(List<NodeReport> reports) {}
 
     default <T> CompletableFuture<T> ask(Network network, int node, long timeoutMillis, Class<T> answer) {
-        Lane lane = this instanceof Ping ? Lane.CONTROL : Lane.DATA;
-        return network.call(node, Service.CLUSTER, lane, Codec.of(Question.class).encode(this), timeoutMillis)
+        return network.call(node, Service.CLUSTER, Lane.CONTROL, Codec.of(Question.class).encode(this), timeoutMillis)
                 .thenApply(Codec.of(answer)::decode);
     }
 }

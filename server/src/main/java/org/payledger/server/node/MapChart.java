@@ -48,6 +48,7 @@ final class MapChart implements Routing.Chart {
                 .collect(Collectors.toSet());
         return new Drawn(map.version(),
                 new Layout(map.members().stream().filter(node -> node.state() == Member.State.ACTIVE)
-                        .map(node -> new Layout.Node(node.id(), node.zone(), leaders.contains(node.id()))).toList()));
+                        .map(node -> new Layout.Node(node.id(), node.zone(), node.cell(), leaders.contains(node.id())))
+                        .toList(), map.replicas()));
     }
 }

@@ -5,20 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutorGroup;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -28,17 +21,17 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.net.Gathering;
+import org.payledger.net.Mesh;
+import org.payledger.net.NettyLoop;
 import org.payledger.net.NettyLoops;
-import org.payledger.net.NettyNetwork;
+import org.payledger.net.NettySockets;
+import org.payledger.runtime.Loop;
 import org.payledger.server.api.ApiServer;
 import org.payledger.server.api.Traffic;
 import org.payledger.server.audit.Auditor;
@@ -112,25 +105,23 @@ public final class Node implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);
 
-        var gather = new GatherTime(tuning.shortestGather(), tuning.longestGather());
-        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        keep(new Chore("follow the CPU's load", GatherTime.PERIOD, () -> gather.follow(system.getCpuLoad())));
-
         var loops = keep(new NettyLoops(tuning.httpLoops(), Duration.ofNanos(400_000)));
         var peers = new PeerDirectory(() -> maps.current().members(),
                 requireNonNullElse(config.peerOverrides(), Map.of()));
-        var network = keep(new NettyNetwork(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(),
-                peers, tuning.peerLoops(), gather::betweenPeers));
-        network.listen(config.peerListen().resolve());
+        var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(), peers,
+                loops);
+        var chart = new MapChart(maps);
+        var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid());
+        sockets.listen(config.peerListen().resolve(), network);
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
                 tuning.electionTimeout(), tuning.checkpointLogBytes(), tuning.thrifty()), network);
         hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                gather, registry));
-        var thread = keepThreads(new DefaultEventLoop(new DefaultThreadFactory("background")));
-        routing = new Routing(network, network.thread(), hosts::get, new MapChart(maps));
-        var background = new BackgroundGateway(gatewayOn(thread), thread);
+                () -> Duration.ZERO, registry));
+        Loop first = loops.loops().first();
+        routing = new Routing(network, loops.loops(), hosts::get, chart);
+        var background = new BackgroundGateway(gatewayOn(first), first);
         routing.serveSweeps(background);
         gossip = new Gossip(network, maps, clock);
         var cluster = new Steward.Context(config.node(), maps, new MapRegister(background, maps), gossip,
@@ -155,14 +146,15 @@ public final class Node implements AutoCloseable {
         processors = keep(new Processors(config,
                 new Healer.Host(background, this::leadsFirstShard, clusterTime, registry), routes));
         keep(new ExceptionCounts(hosts, background, registry));
-        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops("accept", 1, () -> Duration.ZERO),
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.group(),
                 loops.group(),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
-        gossip.start(thread, this::fitToLead, census);
+        gossip.start(NettyLoop.of(loops.group().next()).eventLoop(), this::fitToLead, census);
         awaitCatchingUp();
         api = keep(ApiServer
-                .start(new ApiServer.Options(listener, this::gatewayOn, () -> balancers.checked(isReady()), registry,
+                .start(new ApiServer.Options(listener, loop -> gatewayOn(NettyLoop.of(loop)),
+                        () -> balancers.checked(isReady()), registry,
                         clusterTime, config.apiKeyHash(),
                         config.webhookSecrets(),
                         directory.apiKeys(), new FirstShardTrouble(maps, census)), routes));
@@ -236,18 +228,8 @@ public final class Node implements AutoCloseable {
                 auditor.status(), processors.problems());
     }
 
-    private Gateway gatewayOn(ScheduledExecutorService thread) {
-        return new Gateway(routing.portOn(thread), maps.current().rules(), () -> maps.current().slots());
-    }
-
-    private EventLoopGroup loops(String name, int threads, Supplier<Duration> gather) {
-        return keepThreads(
-                new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name), Gathering.loops(gather)));
-    }
-
-    private <T extends EventExecutorGroup> T keepThreads(T group) {
-        started.push(() -> group.shutdownGracefully(0, 500, MILLISECONDS).awaitUninterruptibly());
-        return group;
+    private Gateway gatewayOn(Loop loop) {
+        return new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slots());
     }
 
     private <T extends AutoCloseable> T keep(T part) {

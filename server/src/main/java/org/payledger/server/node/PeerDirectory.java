@@ -5,13 +5,13 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.net.Address;
-import org.payledger.net.NettyNetwork;
+import org.payledger.net.NettySockets;
 import org.payledger.server.cluster.Member;
 
 /** Peers are dialled where the map or an override says. Their certificates name the map's hosts in either case. */
 public record PeerDirectory(Supplier<List<Member>> members, Map<Integer, Address> overrides)
         implements
-            NettyNetwork.Directory {
+            NettySockets.Directory {
     @Override
     public @Nullable Address addressOf(int node) {
         Address override = overrides.get(node);

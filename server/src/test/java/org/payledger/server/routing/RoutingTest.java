@@ -1,216 +1,222 @@
 package org.payledger.server.routing;
 
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
-import org.payledger.net.CallFailed;
-import org.payledger.net.Lane;
-import org.payledger.net.Network;
-import org.payledger.net.Service;
-import org.payledger.server.LocalNetwork;
+import org.payledger.runtime.Loop;
 import org.payledger.server.host.Caller;
+import org.payledger.server.host.Caller.Refusal;
+import org.payledger.simulator.SimulatedProcess;
+import org.payledger.simulator.Simulation;
 
-/** Ninety nodes' routing, over a network that loses what it is told to. */
-@Timeout(60)
+/** Production routing over the production mesh, in the simulator. Shard S is on nodes 3S to 3S + 2. */
 final class RoutingTest {
-    private static final int NODES = 90;
-    private static final int SENDER = 12;
-    private static final int SHARD = 20;
-    private static final int LEADER = LayoutTest.leaderOf(SHARD);
-    private static final byte[] FRAME = {7, 8};
+    private static final int NODES = 96;
+    private static final int SHARDS = NODES / 3;
 
-    private record Arrival(int from, int to, int copy) {}
+    private final Simulation simulation = new Simulation(1);
+    private final Layout layout = zoned(NODES);
+    private final int[] leaderOf = IntStream.range(0, SHARDS).map(shard -> 3 * shard).toArray();
+    private final List<SimulatedProcess> processes = new ArrayList<>();
+    private final List<ShardPort> ports = new ArrayList<>();
+    private Duration leaderDelay = ofMillis(2);
+    private boolean overloaded;
+    private int submitted;
 
-    private final Layout layout = LayoutTest.zoned(NODES);
-    private final List<Integer> relays = layout.relays(SENDER, SHARD);
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    private final Map<LocalNetwork.Endpoint, Network.Handler> handlers = new ConcurrentHashMap<>();
-    private final List<Integer> called = new CopyOnWriteArrayList<>();
-    private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
-    private final BlockingQueue<Integer> probed = new LinkedBlockingQueue<>();
-    private final Set<Integer> down = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> full = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> cutOffFromLeaders = ConcurrentHashMap.newKeySet();
-    private volatile int successor = Leaders.UNKNOWN;
-    private final ShardPort port = IntStream.range(0, NODES).mapToObj(this::node).toList().get(SENDER).portOn(thread);
+    RoutingTest() {
+        var chart = new Routing.Chart() {
+            @Override
+            public List<Integer> holdersOf(int shard) {
+                return List.of(3 * shard, 3 * shard + 1, 3 * shard + 2);
+            }
 
-    @AfterEach
-    void stop() {
-        thread.shutdownNow();
-    }
+            @Override
+            public int preferredLeaderOf(int shard) {
+                return 3 * shard;
+            }
 
-    @Test
-    void onlyTheRelayTalksToTheLeaderUnlessTheSenderHoldsTheShard() {
-        assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        assertThat(send(SENDER / 3).join()).isEqualTo(FRAME);
-        assertThat(arrivals).containsExactly(new Arrival(relays.getFirst(), LEADER, 0),
-                new Arrival(SENDER, LayoutTest.leaderOf(SENDER / 3), 0));
-    }
-
-    @Test
-    void theRelayFindsTheNextLeader() {
-        silent.add(LEADER);
-        successor = 3 * SHARD;
-        assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        assertThat(called).containsExactly(relays.getFirst());
-        assertThat(arrivals.getLast()).isEqualTo(new Arrival(relays.getFirst(), successor, 0));
-    }
-
-    @Test
-    void aRelayThatIsDownOrSilentIsPassedOverUntilItAnswers() throws InterruptedException {
-        sendToAll();
-        down.add(relays.get(0));
-        silent.add(relays.get(1));
-        assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        assertThat(called).containsExactly(relays.get(0), relays.get(1), relays.get(2), relays.get(2));
-        assertThat(arrivals).extracting(Arrival::copy).containsExactly(2, 0);
-        down.clear();
-        probed.clear();
-        while (!probed.take().equals(relays.getFirst())) {
-            // Others are probed too.
+            @Override
+            public Layout layout() {
+                return layout;
+            }
+        };
+        for (int node = 0; node < NODES; node++) {
+            SimulatedProcess process = simulation.machine(node).start(1);
+            process.routeBy(layout::grid);
+            processes.add(process);
+            Loop loop = process.loops().first();
+            ports.add(new Routing(process.network(), new Echo(loop), chart).portOn(loop));
+            byte[] name = {(byte) node};
+            SweeperClient.serve(process.network(), _ -> completedFuture(name));
         }
-        assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        assertThat(called.getLast()).isEqualTo(relays.getFirst());
     }
 
     @Test
-    void aSlowLeaderIsNotHeldAgainstItsRelay() throws InterruptedException {
-        silent.add(LEADER);
-        var slow = send(SHARD);
-        for (int probe = 0; probe < 5; probe++) {
-            assertThat(probed.take()).isEqualTo(relays.getFirst());
-        }
-        assertThatThrownBy(slow::join).isInstanceOf(Unavailable.class);
-        assertThat(called).containsExactly(relays.getFirst());
+    void followsTheLeaderWhenTheOldOneRefusesDiesOrFallsSilent() {
+        leaderOf[1] = 4;
+        leaderOf[2] = 7;
+        leaderOf[3] = 11;
+        simulation.machine(6).kill();
+        processes.get(9).pause();
+        assertThat(IntStream.of(0, 1, 2, 3).map(shard -> await(send(50, shard), ofMillis(250))[0]))
+                .containsExactly(0, 4, 7, 11);
     }
 
     @Test
-    void laterFramesAvoidARelayThatCannotReachTheLeaderUntilItCan() throws InterruptedException {
-        cutOffFromLeaders.add(relays.getFirst());
-        assertThatThrownBy(send(SHARD)::join).isInstanceOf(Unavailable.class);
-        assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        assertThat(arrivals).startsWith(new Arrival(relays.get(0), LEADER, 0), new Arrival(relays.get(1), LEADER, 0));
-        cutOffFromLeaders.clear();
-        do {
-            Thread.sleep(50);
-            called.clear();
-            assertThat(send(SHARD).join()).isEqualTo(FRAME);
-        } while (called.contains(relays.get(1)));
-    }
-
-    @Test
-    void whenAllRelaysAreSilentFewFramesAreCopiedAndNoneGoesDirectly() {
-        sendToAll();
-        IntStream.range(0, NODES).forEach(silent::add);
-        var frames = IntStream.range(10, 30).mapToObj(this::send).toList();
-        assertThat(frames).allSatisfy(frame -> assertThatThrownBy(frame::join).isInstanceOf(Unavailable.class));
-        assertThat(called).hasSizeLessThan(2 * frames.size());
-        assertThat(arrivals).isEmpty();
+    void aSlowLeaderIsGivenEachFrameOnce() {
+        leaderDelay = ofMillis(2_500);
+        assertThat(await(send(50, 0), ofSeconds(3))).containsExactly(0);
+        assertThat(submitted).isOne();
     }
 
     @Test
     void aLeadersOverloadReachesTheSender() {
-        full.add(LEADER);
-        assertThatThrownBy(send(SHARD)::join).isInstanceOfSatisfying(Unavailable.class,
+        overloaded = true;
+        assertThatThrownBy(() -> await(send(50, 0), ofMillis(100))).isInstanceOfSatisfying(Unavailable.class,
                 refusal -> assertThat(refusal.overloaded()).isTrue());
     }
 
     @Test
-    void aSweepGoesThroughARelayAndPastASweeperThatIsDown() {
-        List<Integer> sweepers = layout.sweepers(1);
-        down.add(sweepers.getFirst());
-        assertThat(port.delegate(1, FRAME).join()).containsExactly(sweepers.get(1).byteValue());
-        assertThat(called).containsExactly(layout.relays(SENDER, layout.sweeperColumn(1)).getFirst());
-        down.addAll(sweepers);
-        assertThatThrownBy(port.delegate(1, FRAME)::join).isInstanceOf(Unavailable.class);
+    void givesUpWithoutALeaderAndRecoversWithOne() {
+        leaderOf[0] = -1;
+        assertThatThrownBy(() -> await(send(50, 0), ofSeconds(4))).isInstanceOfSatisfying(Unavailable.class,
+                refusal -> assertThat(refusal.overloaded()).isFalse());
+        leaderOf[0] = 2;
+        assertThat(await(send(50, 0), ofMillis(300))).containsExactly(2);
     }
 
-    private void sendToAll() {
-        IntStream.range(0, NODES / 3).forEach(shard -> send(shard).join());
-        called.clear();
-        arrivals.clear();
+    @ParameterizedTest
+    @ValueSource(strings = {"kill", "power", "pause", "cut"})
+    void nodesThatFailStopNoFrameWhoseLeaderIsUp(String fault) {
+        List<Integer> victims = List.of(1, 44, 92);
+        Consumer<Integer> strike = node -> {
+            switch (fault) {
+                case "kill" -> simulation.machine(node).kill();
+                case "power" -> simulation.machine(node).losePower();
+                case "pause" -> processes.get(node).pause();
+                default -> IntStream.range(0, NODES).forEach(other -> simulation.network().cut(node, other));
+            }
+        };
+        simulation.scheduler().after(ofMillis(200), () -> victims.forEach(strike));
+        assertThat(longestWait(victims, 2, 1_200)).isLessThan(ofMillis(700));
+        assertThat(longestWait(victims, 2, 300)).isLessThan(ofMillis(100));
     }
 
-    private CompletableFuture<byte[]> send(int shard) {
-        return completedFuture(port).thenComposeAsync(it -> it.send(shard, ShardPort.Access.START, FRAME), thread);
+    @Test
+    void aFrameGoesRoundALinkThatIsCut() {
+        simulation.network().cut(1, 0);
+        assertThat(await(send(1, 0), ofSeconds(1))).containsExactly(0);
     }
 
-    private Routing node(int self) {
-        var node = new Node(self);
-        var loop = new Loop(thread);
-        new Delegates(node, Service.SWEEP, loop).serve(_ -> completedFuture(new byte[]{(byte) self}));
-        return new Routing(node, loop, node, node);
+    @Test
+    void writesGrowWithNeighboursAndNotWithTheLoad() {
+        IntStream.range(0, NODES).forEach(node -> simulation.machine(node).setTurnDelay(ofMillis(5)));
+        longestWait(List.of(), 50, 300);
+        long writes = IntStream.range(0, NODES).mapToLong(simulation.network()::writesOf).sum();
+        assertThat(writes).as("a frame and its reply would be two writes if they went directly")
+                .isLessThan(50L * 300 * 4);
+        assertThat(layout.grid().sides()).containsExactly(6, 4, 4);
     }
 
-    private final class Node extends LocalNetwork implements Courier, Routing.Chart {
-        Node(int self) {
-            super(self, handlers);
+    @Test
+    void aSweepGoesPastASweeperThatIsDownOrSilent() {
+        List<Integer> sweepers = layout.sweepers(0);
+        assertThat(sweep(ofMillis(100))).isEqualTo(sweepers.getFirst());
+        processes.get(sweepers.getFirst()).pause();
+        assertThat(sweep(ofSeconds(1))).isEqualTo(sweepers.get(1));
+        simulation.machine(sweepers.get(1)).kill();
+        assertThat(sweep(ofMillis(300))).isEqualTo(sweepers.get(2));
+        processes.get(sweepers.getFirst()).resume();
+        simulation.scheduler().runFor(ofSeconds(5));
+        assertThat(sweep(ofMillis(100))).isEqualTo(sweepers.getFirst());
+    }
+
+    @Test
+    void aSweeperAndItsDeputiesLeadNothingAndShareNoCellOrZone() {
+        Layout large = zoned(999);
+        for (int slot = 0; slot < 16; slot++) {
+            List<Integer> sweepers = large.sweepers(slot);
+            assertThat(sweepers).noneMatch(RoutingTest::leads);
+            assertThat(sweepers.stream().map(node -> node / 3).distinct()).hasSize(3);
+            assertThat(sweepers.stream().map(node -> node % 3).distinct()).hasSize(3);
+        }
+    }
+
+    private static Layout zoned(int nodes) {
+        return new Layout(IntStream.range(0, nodes)
+                .mapToObj(node -> new Layout.Node(node, "zone-" + node % 3, node / 3, leads(node))).toList(), 3);
+    }
+
+    private static boolean leads(int node) {
+        return node % 3 == node / 3 % 3;
+    }
+
+    /** Sends frames between random nodes that are well, and returns the longest time that one took. */
+    private Duration longestWait(List<Integer> victims, int perMilli, int millis) {
+        var scheduler = simulation.scheduler();
+        List<CompletableFuture<Long>> waits = new ArrayList<>();
+        for (int i = 0; i < perMilli * millis; i++) {
+            int node = scheduler.random().nextInt(NODES);
+            long start = scheduler.nowNanos();
+            if (!victims.contains(node)) {
+                waits.add(send(node, scheduler.random().nextInt(SHARDS)).thenApply(_ -> scheduler.nowNanos() - start));
+            }
+            scheduler.runFor(ofMillis(1).dividedBy(perMilli));
+        }
+        return Duration.ofNanos(waits.stream().mapToLong(wait -> await(wait, ofSeconds(4))).max().orElseThrow());
+    }
+
+    private int sweep(Duration limit) {
+        return simulation.await(processes.get(48).loops().first(), limit,
+                () -> ports.get(48).delegate(0, new byte[1]))[0];
+    }
+
+    private CompletableFuture<byte[]> send(int node, int shard) {
+        return completedFuture(ports.get(node)).thenComposeAsync(port -> port.send(shard, Access.START, new byte[1]),
+                processes.get(node).loops().first());
+    }
+
+    private <T> T await(CompletableFuture<T> outcome, Duration limit) {
+        assertThat(simulation.scheduler().runUntil(outcome::isDone, limit)).as("done within %s", limit).isTrue();
+        return outcome.join();
+    }
+
+    /** Replicas whose leader answers with its node's number. */
+    private final class Echo implements Replicas {
+        private final Loop loop;
+
+        Echo(Loop loop) {
+            this.loop = loop;
         }
 
         @Override
-        public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeout) {
-            if (self() == SENDER) (request.length == 0 ? probed : called).add(node);
-            var answer = new CompletableFuture<byte[]>();
-            new Loop(thread).after(timeout,
-                    () -> answer.completeExceptionally(new CallFailed(CallFailed.Reason.TIMED_OUT, "silent")));
-            Handler handler = handlerOf(node, service);
-            Responder responder = responder(answer::complete,
-                    why -> answer.completeExceptionally(new CallFailed(CallFailed.Reason.UNREACHABLE, why)));
-            if (handler == null || down.contains(node)) {
-                responder.refuse("down");
-            } else if (!silent.contains(node)) {
-                handler.handle(self(), request, responder);
+        public void submit(int node, ShardRequest.Submit request, Caller caller) {
+            if (leaderOf[request.shard()] != node || overloaded) {
+                caller.refuse(overloaded ? Refusal.OVERLOADED : Refusal.NOT_LEADER);
+                return;
             }
-            return answer;
-        }
-
-        @Override
-        public void deliver(int node, Shipment shipment, Caller caller) {
-            arrivals.add(new Arrival(self(), node, shipment.copy()));
-            if (full.contains(node)) {
-                caller.refuse(Caller.Refusal.OVERLOADED);
-            } else if (!silent.contains(node) && !cutOffFromLeaders.contains(self())) {
-                caller.reply(shipment.frame().calls());
-            }
+            submitted++;
+            loop.schedule(leaderDelay.toNanos(), () -> caller.reply(new byte[]{(byte) node}));
         }
 
         @Override
         public CompletableFuture<Boolean> whenLeading(int node, int shard) {
-            return completedFuture(node == successor);
-        }
-
-        @Override
-        public List<Integer> holdersOf(int shard) {
-            return List.of(3 * shard, 3 * shard + 1, 3 * shard + 2);
-        }
-
-        @Override
-        public int preferredLeaderOf(int shard) {
-            return LayoutTest.leaderOf(shard);
-        }
-
-        @Override
-        public Layout layout() {
-            return layout;
+            return completedFuture(leaderOf[shard] == node);
         }
     }
 }

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.net.Gathering;
 
 /**
  * Keep-alive HTTP/1.1 connections from one event loop to every node of a cluster. Any thread may send; every callback

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,8 +17,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.net.Address;
 import org.payledger.net.CallFailed;
+import org.payledger.net.Grid;
 import org.payledger.net.Lane;
-import org.payledger.net.NettyNetwork;
+import org.payledger.net.Mesh;
+import org.payledger.net.NettyLoops;
+import org.payledger.net.NettySockets;
 import org.payledger.net.Service;
 import org.payledger.net.Tls;
 import org.payledger.server.cluster.Member;
@@ -67,18 +71,20 @@ class AuthorityTest {
 
     /** The map lists the answering node under a host, and an override leads to where it listens. */
     private byte[] call(@Nullable Tls calling, Tls answering, String listedHost) throws IOException {
-        try (var server = new NettyNetwork(1, SECRET, answering, _ -> null, 1)) {
+        try (var loops = new NettyLoops(1, Duration.ZERO)) {
+            var listening = new NettySockets(1, SECRET, answering, _ -> null, loops);
+            var server = new Mesh(1, listening.process(), loops.loops(), listening, () -> Grid.NONE);
             server.serve(Service.SHARD, (_, request, responder) -> {
                 handled.incrementAndGet();
                 responder.reply(request);
             });
-            int port = server.listen(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0));
+            int port = listening.listen(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), server);
             Address listed = new Address(listedHost, port);
             var member = new Member(1, "https://" + listed, listed, "", Member.State.ACTIVE, 0, null);
             var peers = new PeerDirectory(() -> List.of(member, member), Map.of(1, new Address(HOST, port)));
-            try (var client = new NettyNetwork(0, SECRET, calling, peers, 1)) {
-                return client.call(1, Service.SHARD, Lane.DATA, new byte[]{42}, 30_000).join();
-            }
+            var dialling = new NettySockets(0, SECRET, calling, peers, loops);
+            return new Mesh(0, dialling.process(), loops.loops(), dialling, () -> Grid.NONE)
+                    .call(1, Service.SHARD, Lane.CONTROL, new byte[]{42}, 30_000).join();
         }
     }
 

@@ -1,0 +1,251 @@
+package org.payledger.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.net.CallFailed.Reason;
+import org.payledger.net.Message.Kind;
+import org.payledger.runtime.Loop;
+
+/** One loop's part of the {@link Mesh}: its links, the calls that it waits for, and what it passes on. */
+final class Endpoint {
+    /** A call's id ends in the number of its loop. */
+    static final int LOOP_BITS = 8;
+    /** A larger call or answer fills packets by itself, and would hold up heartbeats. */
+    private static final int BULK_BYTES = 256 << 10;
+    private static final int MAX_CALLS = 65_536;
+    private static final long MAX_UNSENT_BYTES = 128L << 20;
+    /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
+    private static final int ASSURED_BYTES = 64 << 10;
+
+    /** @param link the link that leads straight to the node that was called, if the request left by it */
+    private record Call(CompletableFuture<byte[]> reply, Loop.Timer timeout, @Nullable Link link) {}
+
+    private final Mesh mesh;
+    private final int index;
+    private final Loop loop;
+    private final Map<Integer, Link> links = new HashMap<>();
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Set<Link> watched = new LinkedHashSet<>();
+    private final Inquiries inquiries;
+    private long lastId;
+    private long unsentBytes;
+    private boolean ticking;
+
+    /** @param firstId differs between processes, so that an answer to an earlier one is not taken for this one's */
+    Endpoint(Mesh mesh, int index, Loop loop, long firstId) {
+        this.mesh = mesh;
+        this.index = index;
+        this.loop = loop;
+        inquiries = new Inquiries(this, loop);
+        lastId = firstId << LOOP_BITS | index;
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    int self() {
+        return mesh.self();
+    }
+
+    void send(int node, Service service, byte[] payload) {
+        var message = new Message(Kind.ONE_WAY, service.ordinal(), Message.DIRECT, Message.NO_HOPS, self(), node, 0,
+                payload);
+        dispatch(message, linkFor(message, false));
+    }
+
+    /** @param way see {@link Message#way} */
+    void call(int node, Service service, int way, boolean bulk, byte[] request, long timeoutMillis,
+            CompletableFuture<byte[]> reply) {
+        lastId += 1 << LOOP_BITS;
+        long id = lastId;
+        boolean large = bulk || request.length > BULK_BYTES;
+        var message = new Message(Kind.REQUEST, service.ordinal(), large || node == self() ? Message.DIRECT : way,
+                Message.NO_HOPS, self(), node, id, request);
+        Link link = linkFor(message, large);
+        CallFailed failure = calls.size() < MAX_CALLS
+                ? dispatch(message, link)
+                : new CallFailed(Reason.QUEUE_FULL, "too many calls are waiting");
+        if (failure != null) {
+            loop.execute(() -> reply.completeExceptionally(failure));
+            return;
+        }
+        Loop.Timer timeout = loop.schedule(MILLISECONDS.toNanos(timeoutMillis), () -> {
+            end(id);
+            reply.completeExceptionally(new CallFailed(Reason.TIMED_OUT, "node " + node + " did not answer in time"));
+        });
+        calls.put(id, new Call(reply, timeout, link != null && link.node() == node ? link : null));
+        if (message.isRoutedRequest() && service != Service.INQUIRY) inquiries.sent(message);
+    }
+
+    void accept(boolean bulk, Connection connection) {
+        link(connection.node(), bulk).accept(connection);
+    }
+
+    void received(Message message, boolean bulk) {
+        if (message.to() != self()) {
+            Message next = message.passedOnBy(self());
+            if (next.isAnswer()) {
+                dispatch(next, linkFor(next, false));
+            } else {
+                route(next);
+            }
+        } else if (message.isAnswer()) {
+            Endpoint caller = mesh.endpoint((int) (message.id() & (1 << LOOP_BITS) - 1));
+            caller.loop.enter(() -> caller.answered(message));
+        } else if (message.kind() == Kind.ONE_WAY) {
+            mesh.services().deliver(message);
+        } else {
+            if (message.isRoutedRequest()) mesh.unanswered().add(message.id());
+            mesh.services().handle(message, new Answerer(message, bulk));
+        }
+    }
+
+    CompletableFuture<Connection> dial(int node, boolean bulk) {
+        return mesh.sockets().dial(index, node, bulk);
+    }
+
+    boolean isListed(int node) {
+        return mesh.sockets().isListed(node);
+    }
+
+    Map<Integer, Long> processes() {
+        return mesh.processes();
+    }
+
+    boolean isDown(int node) {
+        return link(node, false).isDown();
+    }
+
+    void complain(int node, @Nullable Throwable cause) {
+        mesh.complaints().about("node " + node, cause, loop.nanoTime());
+    }
+
+    /** Counts bytes that a link wants to queue, unless the loop holds too many. */
+    boolean reserve(int bytes, long queuedOnLink) {
+        if (unsentBytes + bytes > MAX_UNSENT_BYTES && queuedOnLink + bytes > ASSURED_BYTES) return false;
+        unsentBytes += bytes;
+        return true;
+    }
+
+    void release(long bytes) {
+        unsentBytes -= bytes;
+    }
+
+    /** Gives a link ticks until it awaits nothing, so that a quiet node sets no timers. */
+    void watch(Link link) {
+        watched.add(link);
+        if (!ticking) loop.schedule(Link.TICK_NANOS, this::tick);
+        ticking = true;
+    }
+
+    void failCalls(Link link, CallFailed why) {
+        for (long id : calls.entrySet().stream().filter(call -> link.equals(call.getValue().link()))
+                .map(Map.Entry::getKey).toList()) {
+            Call call = end(id);
+            if (call != null) loop.execute(() -> call.reply().completeExceptionally(why));
+        }
+    }
+
+    /** Sends a routed request on from this node, or tells its caller that it cannot be delivered. */
+    void route(Message request) {
+        Link link = linkFor(request, false);
+        boolean dead = link != null && link.node() == request.to() && link.isDown();
+        if (!dead && dispatch(request, link) == null) return;
+        Message bounce = request.answer(Kind.UNDELIVERABLE, self(),
+                ("node " + self() + " cannot reach node " + request.to()).getBytes(UTF_8));
+        received(bounce, false);
+    }
+
+    private void tick() {
+        ticking = false;
+        List<Link> due = List.copyOf(watched);
+        watched.clear();
+        for (Link link : due) {
+            if (link.tick()) watch(link);
+        }
+    }
+
+    private @Nullable Call end(long id) {
+        inquiries.ended(id);
+        Call call = calls.remove(id);
+        if (call != null) call.timeout().cancel();
+        return call;
+    }
+
+    private void answered(Message answer) {
+        Call call = end(answer.id());
+        if (call == null) return;
+        if (answer.kind() == Kind.REPLY) {
+            call.reply().complete(answer.payload());
+        } else {
+            call.reply().completeExceptionally(new CallFailed(
+                    answer.kind() == Kind.REFUSAL ? Reason.REFUSED : Reason.UNREACHABLE,
+                    new String(answer.payload(), UTF_8)));
+        }
+    }
+
+    /** Null for a message to this node. */
+    private @Nullable Link linkFor(Message message, boolean bulk) {
+        if (message.to() == self()) return null;
+        if (message.isAnswer()) return link(message.stepBack(), bulk);
+        boolean direct = bulk || message.way() == Message.DIRECT;
+        return link(direct ? message.to() : mesh.grid().nextHop(self(), message, this::isWell), bulk);
+    }
+
+    private @Nullable CallFailed dispatch(Message message, @Nullable Link link) {
+        if (link != null) return link.send(message);
+        loop.execute(() -> received(message, false));
+        return null;
+    }
+
+    private boolean isWell(int node) {
+        return link(node, false).isWell();
+    }
+
+    private Link link(int node, boolean bulk) {
+        return links.computeIfAbsent(bulk ? ~node : node, _ -> new Link(this, node, bulk));
+    }
+
+    private final class Answerer implements Network.Responder {
+        private final Message request;
+        private final boolean bulk;
+
+        Answerer(Message request, boolean bulk) {
+            this.request = request;
+            this.bulk = bulk;
+        }
+
+        @Override
+        public void reply(byte[] reply) {
+            if (reply.length > Network.MAX_PAYLOAD_BYTES) {
+                refuse("a reply of " + reply.length + " bytes is too large");
+            } else {
+                answer(Kind.REPLY, reply);
+            }
+        }
+
+        @Override
+        public void refuse(String why) {
+            answer(Kind.REFUSAL, why.getBytes(UTF_8));
+        }
+
+        private void answer(Kind kind, byte[] payload) {
+            boolean large = bulk || payload.length > BULK_BYTES;
+            Message answer = (large ? request.straight() : request).answer(kind, self(), payload);
+            loop.enter(() -> {
+                mesh.unanswered().remove(request.id());
+                dispatch(answer, linkFor(answer, large));
+            });
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package org.payledger.net;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.payledger.runtime.Loops;
+
+/** The {@link Network} of a node. Each loop has its own links, so sending takes no lock and no other thread. */
+public final class Mesh implements Network, Sockets.Acceptor {
+    /** The most loops that a node may have. */
+    public static final int MAX_LOOPS = 128;
+
+    private final int self;
+    private final Sockets sockets;
+    private final Supplier<Grid> grid;
+    private final List<Endpoint> endpoints;
+    private final Services services = new Services();
+    private final Map<Integer, Long> processes = new ConcurrentHashMap<>();
+    private final Complaints complaints = new Complaints();
+    private final Set<Long> unanswered = ConcurrentHashMap.newKeySet();
+
+    /** @param process the random number by which peers know this process */
+    public Mesh(int self, long process, Loops loops, Sockets sockets, Supplier<Grid> grid) {
+        this.self = self;
+        this.sockets = sockets;
+        this.grid = grid;
+        endpoints = IntStream.range(0, loops.all().size())
+                .mapToObj(index -> new Endpoint(this, index, loops.all().get(index), process)).toList();
+        serve(Service.INQUIRY, (_, ids, responder) -> responder.reply(Inquiries.answer(ids, unanswered::contains)));
+    }
+
+    @Override
+    public int self() {
+        return self;
+    }
+
+    @Override
+    public void serve(Service service, Handler handler) {
+        services.set(service, handler);
+    }
+
+    @Override
+    public void receive(Service service, Receiver receiver) {
+        services.set(service, receiver);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeoutMillis) {
+        var reply = new CompletableFuture<byte[]>();
+        Endpoint endpoint = current();
+        if (request.length > MAX_PAYLOAD_BYTES) {
+            endpoint.loop().execute(() -> reply.completeExceptionally(
+                    new CallFailed(CallFailed.Reason.REFUSED,
+                            "a request of " + request.length + " bytes is too large")));
+        } else {
+            int way = lane == Lane.ROUTED ? 0 : Message.DIRECT;
+            endpoint.loop().enter(
+                    () -> endpoint.call(node, service, way, lane == Lane.BULK, request, timeoutMillis, reply));
+        }
+        return reply;
+    }
+
+    @Override
+    public void send(int node, Service service, byte[] message) {
+        if (message.length > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");
+        }
+        Endpoint endpoint = current();
+        endpoint.loop().enter(() -> endpoint.send(node, service, message));
+    }
+
+    @Override
+    public boolean isDown(int node) {
+        Endpoint endpoint = current();
+        return endpoint.loop().isCurrent() && endpoint.isDown(node);
+    }
+
+    @Override
+    public void accept(int loop, boolean bulk, Connection connection) {
+        endpoint(loop).accept(bulk, connection);
+    }
+
+    Endpoint endpoint(int loop) {
+        return endpoints.get(loop % endpoints.size());
+    }
+
+    Sockets sockets() {
+        return sockets;
+    }
+
+    Grid grid() {
+        return grid.get();
+    }
+
+    Services services() {
+        return services;
+    }
+
+    /** The ids of the routed calls that this node has yet to answer. */
+    Set<Long> unanswered() {
+        return unanswered;
+    }
+
+    /** For each node, the process that was last found at its address. */
+    Map<Integer, Long> processes() {
+        return processes;
+    }
+
+    Complaints complaints() {
+        return complaints;
+    }
+
+    private Endpoint current() {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.loop().isCurrent()) return endpoint;
+        }
+        return endpoints.getFirst();
+    }
+}

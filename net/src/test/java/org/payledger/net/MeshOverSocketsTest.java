@@ -1,0 +1,193 @@
+package org.payledger.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.payledger.net.CallFailed.Reason;
+
+@Timeout(60)
+class MeshOverSocketsTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final int LOOPS = 2;
+    private static final long PATIENT = 30_000;
+
+    private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
+    private final List<NettyLoops> started = new ArrayList<>();
+    private final List<byte[]> handled = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stop() {
+        started.forEach(NettyLoops::close);
+    }
+
+    @Test
+    void deliversRequestsInOrderAndMatchesReplies() throws IOException {
+        var caller = start(0, "secret");
+        start(1, "secret");
+        var replies = IntStream.range(0, 5_000).mapToObj(i -> call(caller, 1, ByteBuffer.allocate(4).putInt(i).array()))
+                .toList();
+        for (int i = 0; i < replies.size(); i++) {
+            assertThat(ByteBuffer.wrap(replies.get(i).join()).getInt()).isEqualTo(i);
+            assertThat(ByteBuffer.wrap(handled.get(i)).getInt()).isEqualTo(i);
+        }
+    }
+
+    @Test
+    void eachLoopTalksToThePeersLoopOfTheSameNumber() throws IOException {
+        var caller = start(0, "secret");
+        var peer = start(1, "secret");
+        peer.serve(Service.SHARD,
+                (_, _, responder) -> responder.reply(Thread.currentThread().getName().getBytes(UTF_8)));
+        for (int loop = 0; loop < LOOPS; loop++) {
+            var threads = CompletableFuture.completedFuture(new byte[1]).thenComposeAsync(
+                    request -> call(caller, 1, request)
+                            .thenApply(reply -> List.of(new String(reply, UTF_8), Thread.currentThread().getName())),
+                    started.getFirst().all().get(loop));
+            assertThat(threads.join()).containsOnly("loop-" + loop);
+        }
+    }
+
+    @Test
+    void refusesACopyOfANodeAtAnotherAddress() throws IOException {
+        var peer = start(0, "secret");
+        start(1, "secret");
+        Address original = addresses.get(1);
+        var copy = start(1, "secret");
+        addresses.put(1, original);
+
+        assertFails(call(copy, 0, new byte[]{1}), Reason.UNREACHABLE, "It may be a copy");
+        assertThat(call(peer, 1, new byte[]{2}).join()).containsExactly(2);
+        assertThat(handled).containsExactly(new byte[]{2});
+    }
+
+    @Test
+    void carriesTheLargestPayloadAndRefusesALargerOne() throws IOException {
+        var caller = start(0, "secret");
+        start(1, "secret");
+        byte[] largest = new byte[Network.MAX_PAYLOAD_BYTES];
+        new Random(1).nextBytes(largest);
+        assertThat(ByteBuffer.wrap(call(caller, 1, largest).join())).isEqualTo(ByteBuffer.wrap(largest));
+        assertFails(call(caller, 1, new byte[largest.length + 1]), Reason.REFUSED, "too large");
+    }
+
+    @Test
+    void callsItselfWithoutAnAddress() throws IOException {
+        var caller = start(0, "secret");
+        addresses.clear();
+        assertThat(call(caller, 0, new byte[]{7}).join()).containsExactly(7);
+    }
+
+    @Test
+    void handlesNothingFromAPeerWithAnotherSecret() throws IOException {
+        var caller = start(0, "secret");
+        start(1, "another");
+        assertFails(call(caller, 1, new byte[1]), Reason.UNREACHABLE, "peer secret");
+        assertThat(handled).isEmpty();
+    }
+
+    @Test
+    void sendsNothingToTheWrongNode() throws IOException {
+        var caller = start(0, "secret");
+        start(1, "secret");
+        addresses.put(2, addresses.remove(1));
+        assertFails(call(caller, 2, new byte[1]), Reason.UNREACHABLE, "answered by node 1");
+        assertThat(handled).isEmpty();
+    }
+
+    @Test
+    void namesAnUnknownVersion() throws IOException {
+        var caller = start(0, "secret");
+        try (var server = listenAsNode1()) {
+            var reply = call(caller, 1, new byte[1]);
+            try (var socket = server.accept()) {
+                socket.getOutputStream().write(ByteBuffer.allocate(64).putInt(Handshake.MAGIC).putInt(99).array());
+                assertFails(reply, Reason.UNREACHABLE, "version 99");
+            }
+        }
+    }
+
+    @Test
+    void boundsWhatWaitsForASilentPeerAndThenDropsTheLink() throws IOException {
+        var caller = start(0, "secret");
+        try (var _ = listenAsNode1()) {
+            byte[] large = new byte[30 << 20];
+            var first = call(caller, 1, large);
+            call(caller, 1, large);
+            assertFails(call(caller, 1, large), Reason.QUEUE_FULL, "node 1");
+            assertFails(caller.call(1, Service.SHARD, Lane.CONTROL, new byte[1], 20), Reason.TIMED_OUT, "node 1");
+            assertFails(first, Reason.UNREACHABLE, "node 1");
+        }
+    }
+
+    @Test
+    void failsWaitingCallsWhenThePeerGoesAndReconnectsWhenItReturns() throws Exception {
+        var caller = start(0, "secret");
+        var peer = start(1, "secret");
+        var arrived = new CompletableFuture<Integer>();
+        peer.serve(Service.SHARD, (from, _, _) -> arrived.complete(from));
+        var unanswered = call(caller, 1, new byte[1]);
+        assertThat(arrived.join()).isZero();
+        started.getLast().close();
+        assertFails(unanswered, Reason.UNREACHABLE, "node 1");
+        while (!CompletableFuture.supplyAsync(() -> caller.isDown(1), started.getFirst().loops().first()).join())
+            Thread.sleep(5);
+        start(1, "secret");
+        Thread.sleep(50);
+        assertThat(call(caller, 1, new byte[]{3}).join()).containsExactly(3);
+    }
+
+    @Test
+    void passesOnRefusals() throws IOException {
+        var caller = start(0, "secret");
+        start(1, "secret").serve(Service.SHARD, (_, _, responder) -> responder.refuse("not today"));
+        assertFails(call(caller, 1, new byte[1]), Reason.REFUSED, "not today");
+        assertFails(caller.call(1, Service.RAFT, Lane.CONTROL, new byte[1], PATIENT), Reason.REFUSED, "not running");
+    }
+
+    private ServerSocket listenAsNode1() throws IOException {
+        var server = new ServerSocket(0, 10, LOOPBACK);
+        addresses.put(1, new Address(LOOPBACK.getHostAddress(), server.getLocalPort()));
+        return server;
+    }
+
+    private Network start(int node, String secret) throws IOException {
+        var loops = new NettyLoops(LOOPS, Duration.ZERO);
+        started.add(loops);
+        var sockets = new NettySockets(node, secret.getBytes(UTF_8), null, addresses::get, loops);
+        var network = new Mesh(node, sockets.process(), loops.loops(), sockets, () -> Grid.NONE);
+        network.serve(Service.SHARD, (_, request, responder) -> {
+            handled.add(request);
+            responder.reply(request);
+        });
+        addresses.put(node, new Address(LOOPBACK.getHostAddress(),
+                sockets.listen(new InetSocketAddress(LOOPBACK, 0), network)));
+        return network;
+    }
+
+    private static CompletableFuture<byte[]> call(Network from, int to, byte[] request) {
+        return from.call(to, Service.SHARD, Lane.CONTROL, request, PATIENT);
+    }
+
+    private static void assertFails(CompletableFuture<byte[]> call, Reason reason, String text) {
+        assertThatThrownBy(call::join).hasMessageContaining(text).isInstanceOfSatisfying(CallFailed.class,
+                failed -> assertThat(failed.reason()).isEqualTo(reason));
+    }
+}

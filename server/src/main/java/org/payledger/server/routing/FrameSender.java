@@ -1,0 +1,183 @@
+package org.payledger.server.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.ShardPort.Access;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.runtime.Loop;
+import org.payledger.server.host.Caller;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.routing.ShardRequest.Submit;
+
+/**
+ * Delivers one loop's frames to the leaders of shards. A frame is sent again only when another node is found to lead.
+ * A slow reply is no reason, so an overloaded leader gets no extra work.
+ */
+final class FrameSender {
+    private static final long WATCH_NANOS = MILLISECONDS.toNanos(25);
+    /** How long a shard may answer nothing before its other holders are asked whether one of them has taken over. */
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(100);
+    private static final long DEADLINE_NANOS = MILLISECONDS.toNanos(Replicas.DEADLINE_MILLIS);
+    /** The deadline while a shard is out of reach, so that its requests do not fill the room that others need. */
+    private static final long OUTAGE_DEADLINE_NANOS = MILLISECONDS.toNanos(300);
+    /** Unanswered bytes for one shard. New work gets half. */
+    private static final int ROUTE_BYTES = 32 << 20;
+
+    private final Loop loop;
+    private final LeaderCache leaders;
+    private final Map<Integer, Route> routes = new HashMap<>();
+    private final SequencedSet<Route> watched = new LinkedHashSet<>();
+    private boolean watching;
+
+    FrameSender(Loop loop, LeaderCache leaders) {
+        this.loop = loop;
+        this.leaders = leaders;
+        leaders.onFound(shard -> loop.execute(() -> {
+            Route route = routes.get(shard);
+            if (route != null) route.redirect();
+        }));
+    }
+
+    /** Returns the frame of replies, or fails with {@link Unavailable}, on this object's loop and never inline. */
+    CompletableFuture<byte[]> send(Submit request) {
+        var delivery = new Delivery(routes.computeIfAbsent(request.shard(), Route::new), request);
+        delivery.route.add(delivery);
+        return delivery.reply;
+    }
+
+    private void watch() {
+        long now = loop.nanoTime();
+        for (Route route : List.copyOf(watched))
+            route.watch(now);
+        watched.removeIf(route -> route.waiting.isEmpty());
+        watching = !watched.isEmpty();
+        if (watching) loop.schedule(WATCH_NANOS, this::watch);
+    }
+
+    /** The unanswered frames of one shard, oldest first. */
+    private final class Route {
+        private final int shard;
+        private final SequencedSet<Delivery> waiting = new LinkedHashSet<>();
+        private int bytes;
+        private long answeredNanos = loop.nanoTime();
+        private long outageUntilNanos = answeredNanos;
+
+        Route(int shard) {
+            this.shard = shard;
+        }
+
+        void add(Delivery delivery) {
+            int size = delivery.request.frame().size();
+            if (size > ShardHost.MAX_FRAME_BYTES
+                    || bytes + size > (delivery.request.access() == Access.START ? ROUTE_BYTES / 2 : ROUTE_BYTES)) {
+                loop.execute(() -> delivery.reply.completeExceptionally(overloaded()));
+                return;
+            }
+            waiting.add(delivery);
+            bytes += size;
+            watched.add(this);
+            if (!watching) loop.schedule(WATCH_NANOS, FrameSender.this::watch);
+            watching = true;
+            int leader = leaders.of(shard);
+            if (leader != LeaderCache.UNKNOWN) {
+                delivery.sendTo(leader);
+            } else if (waiting.size() == 1) {
+                leaders.search(shard);
+            }
+        }
+
+        void redirect() {
+            int leader = leaders.of(shard);
+            if (leader == LeaderCache.UNKNOWN) return;
+            for (Delivery delivery : waiting) {
+                if (delivery.sentTo != leader) delivery.sendTo(leader);
+            }
+        }
+
+        void watch(long now) {
+            while (!waiting.isEmpty()) {
+                Delivery oldest = waiting.getFirst();
+                long deadline = now - outageUntilNanos < 0 ? OUTAGE_DEADLINE_NANOS : DEADLINE_NANOS;
+                if (now - oldest.sinceNanos < deadline) break;
+                if (answeredNanos - oldest.sinceNanos < 0) outageUntilNanos = now + DEADLINE_NANOS;
+                remove(oldest);
+                oldest.reply.completeExceptionally(
+                        new Unavailable("shard " + shard + " has no leader that answers", false));
+            }
+            if (waiting.isEmpty()) return;
+            boolean silent = Math.min(now - waiting.getFirst().sinceNanos, now - answeredNanos) > SILENCE_NANOS;
+            if (silent || leaders.of(shard) == LeaderCache.UNKNOWN) leaders.search(shard);
+            redirect();
+        }
+
+        void answered() {
+            answeredNanos = loop.nanoTime();
+            outageUntilNanos = answeredNanos;
+        }
+
+        boolean remove(Delivery delivery) {
+            boolean removed = waiting.remove(delivery);
+            if (removed) bytes -= delivery.request.frame().size();
+            return removed;
+        }
+
+        Unavailable overloaded() {
+            return new Unavailable("shard " + shard + " has too much waiting", true);
+        }
+    }
+
+    /** One frame, over all attempts. */
+    private final class Delivery {
+        private final Route route;
+        private final Submit request;
+        private final long sinceNanos = loop.nanoTime();
+        private final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        private int sentTo = LeaderCache.UNKNOWN;
+        private int attempts;
+
+        Delivery(Route route, Submit request) {
+            this.route = route;
+            this.request = request;
+        }
+
+        void sendTo(int node) {
+            sentTo = node;
+            int attempt = ++attempts;
+            leaders.replicas().submit(node, request, new Caller() {
+                @Override
+                public void reply(byte[] replies) {
+                    loop.execute(() -> {
+                        route.answered();
+                        if (route.remove(Delivery.this)) reply.complete(replies);
+                    });
+                }
+
+                @Override
+                public void refuse(Refusal why) {
+                    loop.execute(() -> {
+                        if (attempt == attempts && route.waiting.contains(Delivery.this)) refused(why);
+                    });
+                }
+            });
+        }
+
+        private void refused(Caller.Refusal why) {
+            if (why == Caller.Refusal.OVERLOADED) {
+                route.answered();
+                route.remove(this);
+                reply.completeExceptionally(route.overloaded());
+                return;
+            }
+            leaders.lost(route.shard, sentTo);
+            sentTo = LeaderCache.UNKNOWN;
+            // Later attempts wait for the watch, in case a node says that it leads and then refuses.
+            if (attempts == 1) leaders.search(route.shard);
+        }
+    }
+}

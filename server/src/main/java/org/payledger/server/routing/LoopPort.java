@@ -1,0 +1,63 @@
+package org.payledger.server.routing;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.runtime.Loop;
+import org.payledger.server.host.Frame;
+
+/** The way to the shards for the gateway of one loop. */
+final class LoopPort implements ShardPort {
+    private final Loop loop;
+    private final FrameSender frames;
+    private final SweeperClient sweepers;
+    private final Supplier<Layout> layout;
+    private final Queue<Runnable> gathered = new ArrayDeque<>();
+    private final Runnable dispatch = this::dispatch;
+    private boolean dispatchDue;
+    private long lastId;
+
+    LoopPort(Loop loop, FrameSender frames, SweeperClient sweepers, Supplier<Layout> layout) {
+        this.loop = loop;
+        this.frames = frames;
+        this.sweepers = sweepers;
+        this.layout = layout;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
+        lastId = lastId == 0 ? loop.random().nextLong() : lastId + 1;
+        return frames.send(new ShardRequest.Submit(shard, access, new Frame(lastId, frame)));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+        return sweepers.call(layout.get().sweepers(slot), request);
+    }
+
+    @Override
+    public void soon(Runnable task) {
+        gathered.add(task);
+        if (!dispatchDue) loop.defer(Loop.Stage.DISPATCH, dispatch);
+        dispatchDue = true;
+    }
+
+    @Override
+    public void after(long delayMillis, Runnable task) {
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
+    }
+
+    /** One task may lead to another, as shared reads lead to their frames, and all of them belong in this turn. */
+    private void dispatch() {
+        try {
+            for (Runnable task; (task = gathered.poll()) != null;)
+                task.run();
+        } finally {
+            dispatchDue = !gathered.isEmpty();
+            if (dispatchDue) loop.defer(Loop.Stage.DISPATCH, dispatch);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.payledger.simulator;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.runtime.Loop.Workers;
+import org.payledger.simulator.disk.SimulatedDisk;
+
+/** A machine with its clocks, a disk, a file system in memory, and at most one process. Its number is its address. */
+public final class Machine {
+    private static final long START_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH,
+            Instant.parse("2027-01-01T00:00:00Z"));
+
+    private final int number;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final SimulatedDisk disk;
+    private final List<Runnable> awaitingDisk = new ArrayList<>();
+    private SimulatedDisk memory;
+    private @Nullable SimulatedProcess process;
+    private long bootId;
+    private long bootNanos;
+    private long clockErrorMicros;
+    private long turnNanos = Duration.ofMillis(1).toNanos() / 4;
+    private long diskNanos = Duration.ofMillis(1).toNanos() / 2;
+    private boolean diskHangs;
+
+    Machine(int number, Scheduler scheduler, SimulatedNetwork network) {
+        this.number = number;
+        this.scheduler = scheduler;
+        this.network = network;
+        disk = new SimulatedDisk(scheduler.random().split(), () -> scheduler.current != null);
+        memory = boot();
+    }
+
+    public int number() {
+        return number;
+    }
+
+    public SimulatedDisk disk() {
+        return disk;
+    }
+
+    /** A file system like {@code /dev/shm}, which outlives a process but not a boot. */
+    public SimulatedDisk memory() {
+        return memory;
+    }
+
+    /** Changes at every boot. */
+    public long bootId() {
+        return bootId;
+    }
+
+    /** Null if none is running. */
+    public @Nullable SimulatedProcess process() {
+        return process;
+    }
+
+    /** Starts a process as the node whose address this machine is. */
+    public SimulatedProcess start(int loops) {
+        return startAs(number, loops);
+    }
+
+    /** Starts a process that says it is some node, as a copy of that node's directory would. */
+    public SimulatedProcess startAs(int node, int loops) {
+        if (process != null) throw new IllegalStateException("machine " + number + " has a process already");
+        disk.remount();
+        process = new SimulatedProcess(this, scheduler, network, node, loops);
+        return process;
+    }
+
+    /** Ends the process, if there is one. Its peers see its connections close, and its unsynced writes survive. */
+    public void kill() {
+        stop(true);
+    }
+
+    /** Ends the process without a word to its peers, loses some of what was not synced, and boots again. */
+    public void losePower() {
+        stop(false);
+        disk.losePower();
+        memory = boot();
+    }
+
+    /** Kills the process or cuts the power in the middle of its work, after some more changes to the disk. */
+    public void crashAfter(int diskOperations, boolean powerLoss) {
+        disk.crashAfter(diskOperations, powerLoss ? this::losePower : this::kill);
+    }
+
+    /** Moves the date, but not the monotonic clock. */
+    public void shiftClock(Duration by) {
+        clockErrorMicros += by.dividedBy(ChronoUnit.MICROS.getDuration());
+    }
+
+    /** Sets how long after its first task a turn typically begins. */
+    public void setTurnDelay(Duration typical) {
+        turnNanos = typical.toNanos();
+    }
+
+    /** Sets how long offloaded work typically takes. */
+    public void setDiskDelay(Duration typical) {
+        diskNanos = typical.toNanos();
+    }
+
+    /** While the disk hangs, no offloaded work begins. */
+    public void setDiskHangs(boolean hangs) {
+        diskHangs = hangs;
+        for (Runnable work : awaitingDisk)
+            scheduler.after(workNanos(Workers.URGENT), () -> whenDiskAnswers(work));
+        awaitingDisk.clear();
+    }
+
+    public long wallMicros() {
+        return START_MICROS + scheduler.nowNanos() / 1000 + clockErrorMicros;
+    }
+
+    /** Its origin is arbitrary and changes at every boot, as a real one's does. */
+    long nanoTime() {
+        return scheduler.nowNanos() + bootNanos;
+    }
+
+    long turnNanos() {
+        return Scheduler.around(turnNanos, scheduler.random());
+    }
+
+    long workNanos(Workers workers) {
+        return Scheduler.around(workers == Workers.URGENT ? diskNanos / 2 : 4 * diskNanos, scheduler.random());
+    }
+
+    void whenDiskAnswers(Runnable work) {
+        if (diskHangs) {
+            awaitingDisk.add(work);
+        } else {
+            work.run();
+        }
+    }
+
+    private void stop(boolean closingSockets) {
+        SimulatedProcess ending = process;
+        if (ending == null) return;
+        process = null;
+        ending.end();
+        network.ended(ending, closingSockets);
+    }
+
+    private SimulatedDisk boot() {
+        bootId = scheduler.random().nextLong();
+        bootNanos = scheduler.random().nextLong() >> 8;
+        return new SimulatedDisk(scheduler.random().split(), () -> false);
+    }
+}

@@ -1,0 +1,170 @@
+package org.payledger.simulator.disk;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One machine's disk, and the faults that it can have. Programs reach it through {@link #root}. */
+public final class SimulatedDisk {
+    /** The disk's files at one moment, as a copy of them would find them. */
+    public static final class Snapshot {
+        private final Inode.Directory root;
+
+        private Snapshot(Inode.Directory root) {
+            this.root = root;
+        }
+    }
+
+    final NameJournal names = new NameJournal();
+
+    private final RandomGenerator random;
+    private final BooleanSupplier onLoop;
+    private final DiskFileSystem fileSystem = new DiskFileSystem(new DiskProvider(this));
+    private Inode.Directory top = new Inode.Directory();
+    private Predicate<Path> failing = _ -> false;
+    private boolean full;
+    private int operationsToCrash;
+    private @Nullable Runnable crash;
+    private boolean crashed;
+    private long usesOnLoops;
+
+    /** @param onLoop whether the running code is on an event loop */
+    public SimulatedDisk(RandomGenerator random, BooleanSupplier onLoop) {
+        this.random = random;
+        this.onLoop = onLoop;
+    }
+
+    public Path root() {
+        return fileSystem.getPath("/");
+    }
+
+    /** Makes every write, sync and change of name fail for some paths, until this is called again. */
+    public void failWrites(Predicate<Path> which) {
+        failing = which;
+    }
+
+    /** While the disk is full, no file can be made or grow. */
+    public void setFull(boolean isFull) {
+        full = isFull;
+    }
+
+    /** Flips one bit of one of the chosen files, in the cache too. Returns the file, or null if none has any bytes. */
+    public @Nullable Path rot(Predicate<Path> which) {
+        List<Path> paths = new ArrayList<>();
+        List<Inode.File> files = new ArrayList<>();
+        collect(root(), top, which, paths, files);
+        if (files.isEmpty()) return null;
+        int chosen = random.nextInt(files.size());
+        files.get(chosen).flipBit(random.nextInt(files.get(chosen).size()), random.nextInt(Byte.SIZE));
+        return paths.get(chosen);
+    }
+
+    /**
+     * Lets some more changes through, then runs an action and throws {@link Crash}. So does every later use, until the
+     * disk is {@linkplain #remount remounted}.
+     */
+    public void crashAfter(int operations, Runnable action) {
+        operationsToCrash = operations;
+        crash = action;
+    }
+
+    /** Calls off a crash that has yet to happen, and makes the disk usable after one that has. */
+    public void remount() {
+        crash = null;
+        crashed = false;
+    }
+
+    public void losePower() {
+        names.losePower(random);
+        Set<Inode.File> files = new LinkedHashSet<>();
+        revert(top, files);
+        files.forEach(file -> file.losePower(random));
+    }
+
+    public Snapshot snapshot() {
+        return new Snapshot(top.copy(new HashMap<>()));
+    }
+
+    /** Replaces all files by those of a snapshot, which may be of another disk. */
+    public void restore(Snapshot snapshot) {
+        top = snapshot.root.copy(new HashMap<>());
+        names.clear();
+    }
+
+    public void erase() {
+        restore(new Snapshot(new Inode.Directory()));
+    }
+
+    /** How often code on an event loop has used the disk, which on a real machine could block it. */
+    public long usesOnLoops() {
+        return usesOnLoops;
+    }
+
+    DiskFileSystem fileSystem() {
+        return fileSystem;
+    }
+
+    void beforeRead() {
+        if (crashed) throw new Crash();
+        if (onLoop.getAsBoolean()) usesOnLoops++;
+    }
+
+    void beforeChange(Path path, boolean needsSpace) throws IOException {
+        beforeRead();
+        Runnable due = crash;
+        if (due != null && operationsToCrash-- == 0) {
+            crashed = true;
+            due.run();
+            throw new Crash();
+        }
+        if (failing.test(path)) throw new FileSystemException(path.toString(), null, "Input/output error");
+        if (full && needsSpace) throw new FileSystemException(path.toString(), null, "No space left on device");
+    }
+
+    @Nullable
+    Inode find(Path path) {
+        beforeRead();
+        Inode inode = top;
+        for (Path name : path.toAbsolutePath().normalize()) {
+            inode = inode instanceof Inode.Directory directory ? directory.entries.get(name.toString()) : null;
+        }
+        return inode;
+    }
+
+    Inode get(Path path) throws NoSuchFileException {
+        Inode inode = find(path);
+        if (inode == null) throw new NoSuchFileException(path.toString());
+        return inode;
+    }
+
+    private static void revert(Inode.Directory directory, Set<Inode.File> files) {
+        directory.entries.clear();
+        directory.entries.putAll(directory.durable);
+        for (Inode inode : directory.entries.values()) {
+            switch (inode) {
+                case Inode.Directory below -> revert(below, files);
+                case Inode.File file -> files.add(file);
+            }
+        }
+    }
+
+    private static void collect(Path path, Inode inode, Predicate<Path> which, List<Path> paths,
+            List<Inode.File> files) {
+        if (inode instanceof Inode.Directory directory) {
+            directory.entries.forEach((name, below) -> collect(path.resolve(name), below, which, paths, files));
+        } else if (inode instanceof Inode.File file && file.size() > 0 && which.test(path)) {
+            paths.add(path);
+            files.add(file);
+        }
+    }
+}
