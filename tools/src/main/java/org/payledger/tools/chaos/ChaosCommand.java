@@ -16,6 +16,7 @@ import org.payledger.tools.chaos.fault.Fault;
 import org.payledger.tools.chaos.fault.Nemesis;
 import org.payledger.tools.chaos.fault.Testbed;
 import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.EventList;
 import org.payledger.tools.chaos.load.Health;
 import org.payledger.tools.chaos.load.Population;
 import org.payledger.tools.chaos.load.Recorder;
@@ -94,7 +95,7 @@ public final class ChaosCommand implements Callable<Integer> {
         spec.commandLine().getOut().printf("seed %d%n", seed);
         boolean passed = against == null
                 ? onOwnCluster(directory)
-                : run(against, null, directory, (_, _) -> Thread.sleep(Duration.ofSeconds(seconds)));
+                : run(against, null, null, directory, (_, _) -> Thread.sleep(Duration.ofSeconds(seconds)));
         return passed ? 0 : 1;
     }
 
@@ -106,12 +107,15 @@ public final class ChaosCommand implements Callable<Integer> {
                 : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM && !last.contains(fault))
                         .toList();
         Path root = directory.resolve("cluster");
-        try (var bed = new Testbed(root, nodes, shards,
-                port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
+        try (var list = new EventList();
+                var bed = new Testbed(root, nodes, shards,
+                        port != null ? port : LocalCluster.freePorts(Testbed.ports(nodes)))) {
             if (!defaultSettings) bed.hurry();
+            bed.healFrom(list.url());
             bed.start(chosen);
-            boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), directory, (trial, clients) -> {
-                var nemesis = new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff, clients::keepWritesFrom);
+            boolean passed = run(root.resolve("cluster.json"), bed.clientUrls(), list, directory, (trial, clients) -> {
+                var nemesis = new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff, clients::keepWritesFrom,
+                        clients::newReadOnlyKey);
                 trial.inflict(nemesis, chosen, Duration.ofSeconds(seconds));
                 trial.inflict(nemesis, last, Duration.ZERO);
             });
@@ -120,7 +124,8 @@ public final class ChaosCommand implements Callable<Integer> {
         }
     }
 
-    private boolean run(Path clusterFile, @Nullable List<URI> through, Path directory, Trial.Ordeal ordeal)
+    private boolean run(Path clusterFile, @Nullable List<URI> through, @Nullable EventList list, Path directory,
+            Trial.Ordeal ordeal)
             throws IOException, InterruptedException {
         ClusterOptions cluster = CommandLine.populateCommand(new ClusterOptions(), "--cluster=" + clusterFile);
         LoadSettings settings = LoadSettings.of(through != null ? through : cluster.urls(), cluster.apiKey())
@@ -130,7 +135,7 @@ public final class ChaosCommand implements Callable<Integer> {
         var people = new Population(customers, Math.ceilDiv(customers, 25));
         try (var health = new Health(settings, clusterFile);
                 var clients = new Clients(settings, cluster.webhookSecret(), people, rate, seed, recorder)) {
-            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races,
+            return new Trial(clients, recorder, health, spec.commandLine().getOut()).run(ordeal, races, list,
                     Duration.ofSeconds(warmUp), directory);
         }
     }

@@ -11,15 +11,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.Timeline.Episode;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.Findings;
+import org.payledger.tools.chaos.check.ProgressCheck;
 import org.payledger.tools.chaos.fault.Fault;
 import org.payledger.tools.chaos.fault.Nemesis;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.history.Window;
 import org.payledger.tools.chaos.load.Clients;
+import org.payledger.tools.chaos.load.EventList;
 import org.payledger.tools.chaos.load.Health;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.cli.CommandFailure;
@@ -40,6 +43,7 @@ final class Trial {
     private final PrintWriter out;
     private final Findings findings = new Findings();
     private final List<Episode> episodes = new ArrayList<>();
+    private final List<Window> crowded = new ArrayList<>();
 
     Trial(Clients clients, Recorder recorder, Health health, PrintWriter out) {
         this.clients = clients;
@@ -49,7 +53,7 @@ final class Trial {
     }
 
     /** Returns whether every promise held. The report and the timeline go into the directory, and so does a failed history. */
-    boolean run(Ordeal ordeal, int racesPerSecond, Duration warmUp, Path directory)
+    boolean run(Ordeal ordeal, int racesPerSecond, @Nullable EventList list, Duration warmUp, Path directory)
             throws IOException, InterruptedException {
         List<List<Transaction>> feed = List.of();
         long start = 0;
@@ -61,7 +65,7 @@ final class Trial {
             say("opening accounts");
             clients.openAccounts(PATIENCE);
             start = recorder.now();
-            clients.start(racesPerSecond);
+            clients.start(racesPerSecond, list);
             say("traffic is running");
             Thread.sleep(warmUp);
             endure(ordeal);
@@ -69,6 +73,8 @@ final class Trial {
             say("settling unknown outcomes");
             clients.settle(PATIENCE);
             health.await(PATIENCE);
+            say("waiting for healing");
+            clients.awaitHealing(PATIENCE);
             say("replaying every key and reading everything back");
             feed = clients.readBack(PATIENCE);
             say("verifying every replica");
@@ -81,6 +87,7 @@ final class Trial {
         say("checking " + history.exchanges().size() + " requests and " + feed.stream().mapToInt(List::size).sum()
                 + " transactions");
         Checker.check(history, findings);
+        crowded.forEach(window -> ProgressCheck.run(history.exchanges(), window, findings));
         return report(history,
                 new Timeline(history.exchanges(), new Window(start, end == 0 ? recorder.now() : end), episodes),
                 directory);
@@ -112,6 +119,7 @@ final class Trial {
             say(fault.toString());
             Nemesis.Done done = nemesis.inflict(fault);
             var window = new Window(start, recorder.now());
+            if (fault == Fault.GREEDY_READERS) crowded.add(window);
             String name = fault + (done.victim() < 0 ? "" : " " + done.victim())
                     + (done.detail().isEmpty() ? "" : ": " + done.detail());
             try {

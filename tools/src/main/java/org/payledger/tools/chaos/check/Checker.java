@@ -8,9 +8,10 @@ import org.payledger.tools.chaos.history.Operation;
 public final class Checker {
     private Checker() {}
 
-    /** A history whose run ended before the feed was read can be checked only for its keys. */
+    /** A history whose run ended before the feed was read can be checked only for its keys of both kinds. */
     public static void check(History history, Findings findings) {
         var outcomes = new Outcomes(history.exchanges(), findings);
+        AccessCheck.run(history.exchanges(), findings);
         if (history.feed().isEmpty()) return;
         var payments = new Payments(history.exchanges(), outcomes, new RefundNames(history, outcomes));
         var journal = new Journal(history.feed(), outcomes, payments, findings);
@@ -26,6 +27,9 @@ public final class Checker {
         new RefusalCheck(outcomes, payments, books, endings, findings).run();
         history.listings().forEach(listings::check);
         for (Exchange exchange : history.exchanges()) {
+            if (exchange.operation() instanceof Operation.Notify notify
+                    && notify.channel() instanceof Operation.Channel.Listed)
+                facts.healed(exchange, notify);
             if (exchange.reply().unknown()) continue;
             switch (exchange.operation()) {
                 case Operation.Notify notify -> facts.notification(exchange, notify);
@@ -36,8 +40,9 @@ public final class Checker {
                 case Operation.TakeSnapshot _ -> listings.snapshot(exchange);
                 case Operation.ReadPage _ ->
                     findings.expect(Promise.LISTS, exchange.reply().succeeded(), exchange::toString);
-                case Operation.Keyed _,Operation.OpenAccount _ -> {
-                }
+                case Operation.Keyed _,Operation.OpenAccount _,Operation.CreateApiKey _,Operation.RevokeApiKey _,Operation.UseApiKey _ ->
+                    {
+                    }
             }
         }
         facts.neverWentBack();

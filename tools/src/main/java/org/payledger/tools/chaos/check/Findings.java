@@ -48,7 +48,7 @@ public final class Findings {
         var text = new StringBuilder(String.format(Locale.ROOT, "%11s %8s  promise%n", "checked", "failed"));
         for (Promise promise : Promise.values()) {
             Tally tally = tally(promise);
-            if (tally.checked == 0 && promise.needsScenario()) continue;
+            if (tally.checked == 0 && promise.isOccasional()) continue;
             text.append(String.format(Locale.ROOT, "%,11d %,8d  %s%n", tally.checked, tally.failed, promise.text()));
         }
         return text + evidence(EXAMPLES_KEPT);

@@ -85,7 +85,8 @@ final class Outcomes {
         Reply reply = exchange.reply();
         return switch (reply.status()) {
             case 0, 200, 201, 202 -> true;
-            case 401 -> exchange.operation() instanceof Operation.Notify;
+            case 401 ->
+                exchange.operation() instanceof Operation.Notify || exchange.operation() instanceof Operation.UseApiKey;
             case 402, 404, 422 -> !reply.as(Problem.class).retryable();
             case 429, 503 -> reply.as(Problem.class).retryable();
             default -> false;

@@ -4,6 +4,7 @@ import static org.payledger.tools.chaos.check.Promise.ANSWERS;
 import static org.payledger.tools.chaos.check.Promise.DURABLE;
 import static org.payledger.tools.chaos.check.Promise.FACTS;
 import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
+import static org.payledger.tools.chaos.check.Promise.HEALING;
 import static org.payledger.tools.chaos.check.Promise.NO_OVERDRAFT;
 import static org.payledger.tools.chaos.check.Promise.ONE_RESULT;
 
@@ -32,6 +33,7 @@ final class PaymentCheck {
     private final Outcomes outcomes;
     private final Findings findings;
     private final Map<String, List<Exchange>> lookUps = new HashMap<>();
+    private final Map<String, List<Commit>> factsByPayment = new HashMap<>();
 
     PaymentCheck(Payments payments, Outcomes outcomes, Findings findings) {
         this.payments = payments;
@@ -41,15 +43,15 @@ final class PaymentCheck {
 
     /** Each fact in the journal posts exactly the change that it makes, and together they are all that was sent. */
     void money(Journal journal) {
-        Map<String, List<Commit>> byPayment = new HashMap<>();
         for (Commit commit : journal.commits()) {
             String id = commit.cause() instanceof Refund refund ? refund.payment() : commit.transaction().payment();
             if (id != null && factOf(commit) != null)
-                byPayment.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(commit);
+                factsByPayment.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(commit);
         }
         for (Known payment : payments.all()) {
             var state = new PaymentState();
-            byPayment.getOrDefault(payment.id(), List.of()).forEach(commit -> apply(payment.terms(), state, commit));
+            factsByPayment.getOrDefault(payment.id(), List.of())
+                    .forEach(commit -> apply(payment.terms(), state, commit));
             PaymentState acknowledged = payment.stateFrom(window -> window.end() < Long.MAX_VALUE);
             findings.expect(DURABLE, state.covers(acknowledged),
                     () -> payment + " should be " + acknowledged + ", but its transactions make it " + state);
@@ -71,6 +73,12 @@ final class PaymentCheck {
 
     private @Nullable Fact factOf(Commit commit) {
         return commit.cause() instanceof Refund refund ? payments.factOf(refund) : commit.transaction().fact();
+    }
+
+    /** A fact that was only listed must be in the journal by the end. Call after {@link #money}. */
+    void healed(Exchange listing, Notify notify) {
+        findings.expect(HEALING, factsByPayment.getOrDefault(notify.payment(), List.of()).stream()
+                .anyMatch(commit -> notify.fact().equals(factOf(commit))), () -> "never found: " + listing);
     }
 
     void notification(Exchange exchange, Notify notify) {

@@ -12,9 +12,13 @@ public enum Promise {
     FRESH_READS("A read holds all that was acknowledged before it, and nothing unsent"),
     TRUE_REFUSALS("Every refusal was true while its request was open"),
     FACTS("A payment only moves forward, and its money follows its facts"),
+    HEALING("A fact that was only listed is found, whatever else the list holds"),
     HOLDS("A hold ends once, and a transaction is reversed once"),
     SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
     LISTS("Statements, payment lists and the feed neither skip nor repeat"),
+    ACCESS("An API key works until it is revoked, and then on no node"),
+    PAYMENTS_FIRST("Payments go on beside greedy and stalled callers"),
+    RESTORE("A restored ledger has the same balances once callers have sent their requests again"),
     AUDIT("The ledger's own audit and verify find nothing on any replica"),
     ONE_HISTORY("No copy, old disk or operator's order lets a second history start, or costs a sound replica its data"),
     RECOVERY("No node stops without a cause, and all serve again after the faults");
@@ -25,9 +29,9 @@ public enum Promise {
         this.text = text;
     }
 
-    /** Whether only a scripted scenario can put it to the test. */
-    boolean needsScenario() {
-        return this == ONE_HISTORY;
+    /** Whether only a particular fault or scenario puts it to the test, so that other runs' reports leave it out. */
+    boolean isOccasional() {
+        return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE;
     }
 
     public String text() {

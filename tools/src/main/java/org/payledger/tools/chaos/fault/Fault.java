@@ -49,6 +49,8 @@ public enum Fault {
     ADD_SHARDS_CLOCK_AHEAD,
     /** A node is added and then drained, and another is killed while replicas move each way. */
     ADD_NODE,
+    /** Over a thousand other callers ask for more than they read, or never finish asking. */
+    GREEDY_READERS,
     /** Clients are cut off for 30 s, and then retry everything at once. Not among the defaults. */
     RETRY_STORM,
     /** Every clock jumps past the keys' retention and back, around a kill. Ledger time stays ahead for good. */

@@ -16,7 +16,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.payledger.tools.load.Crowd;
 
 /**
  * Carries out one fault at a time, from its start to its end, after which every node is running again. The seed decides
@@ -24,10 +26,12 @@ import java.util.random.RandomGenerator;
  *
  * @param cutOffClients starts and ends the clients' outage
  * @param keepWritesFrom makes clients send these nodes only reads, until its next call
+ * @param newReadOnlyKey creates an API key, and gives its secret
  */
 public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cutOffClients,
-        Consumer<List<Integer>> keepWritesFrom) {
+        Consumer<List<Integer>> keepWritesFrom, Supplier<String> newReadOnlyKey) {
     private static final Duration STORM = Duration.ofSeconds(30);
+    private static final Duration CROWDING = Duration.ofSeconds(15);
     private static final long YEAR_SECONDS = Duration.ofDays(365).toSeconds();
     /** Long enough for a node to start, and for a wrong election and some writes after it. */
     private static final Duration TEMPTATION = Duration.ofSeconds(6);
@@ -73,13 +77,15 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case ADD_SHARD -> crashDuring(victim, "shards", bed.moreShards(1));
             case ADD_SHARDS_CLOCK_AHEAD -> growWithClockAhead(victim);
             case ADD_NODE -> addAndDrain(victim);
+            case GREEDY_READERS -> crowd();
             case RETRY_STORM -> storm();
             case CLOCK_JUMP_ALL -> jumpAllClocks(victim);
         };
         return new Done(
-                List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.RETRY_STORM).contains(fault)
-                        ? -1
-                        : victim,
+                List.of(Fault.KILL_ALL, Fault.POWER_LOSS_ALL, Fault.CUT_REQUESTS, Fault.GREEDY_READERS,
+                        Fault.RETRY_STORM).contains(fault)
+                                ? -1
+                                : victim,
                 detail.strip());
     }
 
@@ -275,6 +281,20 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
             case CLOCK_OFFSET_SECONDS -> value > 0 ? "a year ahead" : "a year behind";
             default -> value == 1 || value == Long.MAX_VALUE ? "" : value + " ms a sync";
         };
+    }
+
+    private String crowd() throws InterruptedException {
+        try (var crowd = new Crowd(newReadOnlyKey.get())) {
+            for (Crowd.Habit habit : Crowd.Habit.values()) {
+                int callers = switch (habit) {
+                    case GREEDY_PAGES, UNREAD_PAGES, GREEDY_READS -> 24;
+                    case UNREAD_FILES, UNFINISHED_HEAD, UNFINISHED_BODY -> 360;
+                };
+                crowd.add(habit, callers, bed.cluster().urls());
+            }
+            Thread.sleep(CROWDING);
+            return crowd.connected() + " connections";
+        }
     }
 
     private String storm() throws InterruptedException {

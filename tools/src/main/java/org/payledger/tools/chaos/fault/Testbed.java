@@ -70,6 +70,14 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
+    /** Has the cluster read this list of events, with short delays. */
+    public void healFrom(URI list) throws IOException {
+        for (int node : nodes()) {
+            cluster.directory(node).editConfig(json -> json.putObject("healing").put("url", list.toString())
+                    .put("quick_seconds", 1).put("thorough_seconds", 2).put("backfill_seconds", 60));
+        }
+    }
+
     /** Prepares for these faults, and starts every node. */
     public void start(Collection<Fault> faults) throws IOException, InterruptedException {
         start(faults.stream().anyMatch(Fault::needsProxies), faults.stream().anyMatch(Fault::needsMachine));

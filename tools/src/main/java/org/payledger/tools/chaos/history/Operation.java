@@ -1,6 +1,8 @@
 package org.payledger.tools.chaos.history;
 
+import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Views.Entry;
@@ -17,8 +19,25 @@ public sealed interface Operation {
     record OpenAccount(String id, String kind, String currency, long openingBalance,
             long creditLimit) implements Write {}
 
+    /** The way by which a fact reaches the ledger. */
+    sealed interface Channel {
+        /** Pushed in the ledger's own format. */
+        record Webhook() implements Channel {}
+
+        /** Pushed as Stripe's event about a charge of this size. */
+        record Stripe(long amount, String currency) implements Channel {}
+
+        /** Never pushed: the ledger must find it in the processor's list. */
+        record Listed() implements Channel {}
+    }
+
     /** Names the payment by its id or by its key. */
-    record Notify(String event, @Nullable String payment, @Nullable String paymentKey, Fact fact) implements Write {}
+    record Notify(String event, @Nullable String payment, @Nullable String paymentKey, Fact fact,
+            Channel channel) implements Write {
+        public Notify(String event, @Nullable String payment, @Nullable String paymentKey, Fact fact) {
+            this(event, payment, paymentKey, fact, new Channel.Webhook());
+        }
+    }
 
     record Pay(String key, String customer, String merchant, long amount, long fee, String currency,
             @Nullable String note) implements Keyed {}
@@ -48,6 +67,25 @@ public sealed interface Operation {
     record ReadHold(String hold) implements Operation {}
 
     record TakeSnapshot() implements Operation {}
+
+    record CreateApiKey(String secret, String role) implements Operation {
+        private static final SecureRandom RANDOM = new SecureRandom();
+
+        public static CreateApiKey random(String role) {
+            byte[] bytes = new byte[24];
+            RANDOM.nextBytes(bytes);
+            return new CreateApiKey("plk_" + HexFormat.of().formatHex(bytes), role);
+        }
+    }
+
+    record RevokeApiKey(String id, String secret) implements Operation {}
+
+    /** A request that bears this key in place of the cluster's. Only a key that must be refused is used for more than a read. */
+    record UseApiKey(String secret, Purpose purpose) implements Operation {
+        public enum Purpose {
+            READ, PAY_OUT, CREATE_KEY
+        }
+    }
 
     /** One page of a list, by its path and query. */
     record ReadPage(String path) implements Operation {}

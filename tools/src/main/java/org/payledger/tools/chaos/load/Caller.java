@@ -59,6 +59,12 @@ final class Caller {
         restsUntil = new long[inFlight.length];
     }
 
+    /** For a client whose requests bring their own keys. */
+    static LoadSettings withoutKey(LoadSettings settings) {
+        return new LoadSettings(settings.urls(), null, settings.connections(), settings.pipeline(), settings.timeout(),
+                settings.trusted());
+    }
+
     EventLoop loop() {
         return client.loop();
     }
@@ -75,6 +81,18 @@ final class Caller {
     void send(Operation operation, Consumer<Reply> done) {
         unfinished.incrementAndGet();
         attempt(new Call(operation, recorder.now(), 1, done));
+    }
+
+    /** One attempt, whatever comes of it. */
+    void sendOnce(Operation operation) {
+        unfinished.incrementAndGet();
+        whenRoom(mayWrite(operation), node -> {
+            long sent = recorder.now();
+            transmit(node, requests.of(operation), response -> {
+                recorder.exchanges().add(new Exchange(operation, node, sent, sent, recorder.now(), reply(response)));
+                unfinished.decrementAndGet();
+            });
+        });
     }
 
     /** Sends the writes in one batch. Those left unknown are retried one by one. */
@@ -184,7 +202,10 @@ final class Caller {
         return switch (operation) {
             case Operation.ReadAccount read -> read.asOf() != null;
             case Operation.ReadPayment _,Operation.ReadKey _,Operation.ReadHold _ -> false;
-            case Write _,Operation.TakeSnapshot _,Operation.ReadPage _ -> true;
+            // Any use of a key but a read should be refused before it reaches a shard.
+            case Operation.UseApiKey _ -> false;
+            case Write _,Operation.TakeSnapshot _,Operation.ReadPage _,Operation.CreateApiKey _,Operation.RevokeApiKey _ ->
+                true;
         };
     }
 

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.payledger.client.WebhookSigner;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
@@ -32,6 +32,8 @@ import org.payledger.tools.load.LoadSettings;
 /** All the clients of a run, through its phases: open accounts, send traffic, settle, and read everything back. */
 public final class Clients implements AutoCloseable {
     private static final int PAYMENTS_PER_SECOND_AND_LOOP = 4000;
+    private static final int PROCESSOR_STORIES_PER_SECOND = 10;
+    private static final int USES_OF_KEYS_PER_SECOND = 30;
     private static final int BATCH = 500;
     private static final int READ_BACK_IN_FLIGHT = 512;
     private static final Executor THREADS = Thread::startVirtualThread;
@@ -44,6 +46,8 @@ public final class Clients implements AutoCloseable {
     private final List<Caller> callers = new ArrayList<>();
     private final Caller readersCaller;
     private final Readers readers;
+    private final Caller keylessCaller;
+    private @Nullable Processors processors;
     private final List<Future<?>> pacers = new ArrayList<>();
     private final List<CompletableFuture<?>> reading = new ArrayList<>();
     private volatile boolean running;
@@ -56,12 +60,14 @@ public final class Clients implements AutoCloseable {
         seeds = new SplittableRandom(seed);
         int count = Math.ceilDiv(paymentsPerSecond, PAYMENTS_PER_SECOND_AND_LOOP);
         loops = LoadClient.newLoops(count + 1);
-        var requests = new Requests(new WebhookSigner(webhookSecret));
+        var requests = new Requests(webhookSecret);
         for (int i = 0; i < count; i++)
             callers.add(new Caller(loops.next(), settings, requests, recorder, seeds.split()));
         LoadSettings patient = settings.withConnections(16, 1).withTimeout(Duration.ofSeconds(10));
         readersCaller = new Caller(loops.next(), patient, requests, recorder, seeds.split());
         readers = new Readers(readersCaller, recorder);
+        keylessCaller = new Caller(callers.getFirst().loop(), Caller.withoutKey(settings), requests, recorder,
+                seeds.split());
     }
 
     /** Whether nothing was ever posted to the ledger. The checks account for all that it holds. */
@@ -81,12 +87,20 @@ public final class Clients implements AutoCloseable {
         awaitAnswers(patience);
     }
 
-    public void start(int racesPerSecond) {
+    /** @param list the list that the cluster heals from, or null if it reads none of ours */
+    public void start(int racesPerSecond, @Nullable EventList list) {
         running = true;
         for (Caller caller : callers) {
-            pace(caller, paymentsPerSecond, new StandardMix(caller, people, seeds.split())::nextPayment);
-            pace(caller, racesPerSecond, new Races(caller, people, seeds.split())::next);
+            pace(caller, (double) paymentsPerSecond / callers.size(),
+                    new StandardMix(caller, people, seeds.split())::nextPayment);
+            pace(caller, (double) racesPerSecond / callers.size(), new Races(caller, people, seeds.split())::next);
         }
+        Caller first = callers.getFirst();
+        processors = new Processors(first, recorder, seeds.split(), list);
+        pace(first, PROCESSOR_STORIES_PER_SECOND, processors::next);
+        var holders = new KeyHolders(first, keylessCaller, seeds.split(), () -> running);
+        first.loop().execute(holders::rotate);
+        pace(keylessCaller, USES_OF_KEYS_PER_SECOND, holders::use);
         repeat(100, readers::snapshot);
         repeat(200, random -> readers.statement(random, people));
         repeat(1000, readers::payments);
@@ -112,6 +126,23 @@ public final class Clients implements AutoCloseable {
         awaitAnswers(patience);
         for (CompletableFuture<?> reader : reading)
             await(reader, patience);
+    }
+
+    /** Gives the ledger time to find the facts that were only listed. The checks say which it never found. */
+    public void awaitHealing(Duration patience) throws InterruptedException, TimeoutException {
+        long deadline = recorder.now() + patience.toNanos();
+        while (processors != null && !processors.allHealed() && recorder.now() < deadline) {
+            callers.getFirst().loop().execute(processors::lookForHealing);
+            awaitAnswers(patience);
+            Thread.sleep(200);
+        }
+    }
+
+    /** Creates an API key that can only read, and returns its secret. */
+    public String newReadOnlyKey() {
+        Operation.CreateApiKey create = Operation.CreateApiKey.random("read-only");
+        readers.call(create);
+        return create.secret();
     }
 
     /** Sends every key and body once more, reads every account, payment and hold, and returns the whole feed. */
@@ -166,8 +197,8 @@ public final class Clients implements AutoCloseable {
     }
 
     /** Open loop: steps that fall due while the cluster is stalled are still taken. */
-    private void pace(Caller caller, int totalPerSecond, Runnable step) {
-        double perNano = totalPerSecond / 1e9 / callers.size();
+    private void pace(Caller caller, double perSecond, Runnable step) {
+        double perNano = perSecond / 1e9;
         long start = recorder.now();
         long[] taken = {0};
         pacers.add(caller.loop().scheduleWithFixedDelay(() -> {

@@ -130,7 +130,7 @@ final class Readers {
                 .as(JsonNode.class);
     }
 
-    private Reply call(Operation operation) {
+    Reply call(Operation operation) {
         var reply = new CompletableFuture<Reply>();
         caller.loop().execute(() -> caller.send(operation, reply::complete));
         return reply.join();

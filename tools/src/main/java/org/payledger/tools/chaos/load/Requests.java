@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.payledger.client.WebhookSigner;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
@@ -27,12 +28,26 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Operations as HTTP requests. */
-record Requests(WebhookSigner signer) {
+record Requests(WebhookSigner signer, StripeWebhooks stripe) {
+    Requests(String webhookSecret) {
+        this(new WebhookSigner(webhookSecret), new StripeWebhooks(webhookSecret));
+    }
+
     Request of(Operation operation) {
         return switch (operation) {
             case Keyed keyed -> keyed(keyed);
             case OpenAccount open -> Request.post(path(open), JSON.writeValueAsBytes(body(open)));
-            case Notify notify -> signed(notify);
+            case Notify notify -> notify.channel() instanceof Operation.Channel.Stripe charge
+                    ? stripe.of(notify, charge)
+                    : signed(notify);
+            case Operation.CreateApiKey create -> Request.post("/v1/api_keys",
+                    JSON.writeValueAsBytes(Map.of("name", "chaos", "role", create.role(), "secret", create.secret())));
+            case Operation.RevokeApiKey revoke -> new Request("DELETE", "/v1/api_keys/" + revoke.id(), "", new byte[0]);
+            case Operation.UseApiKey use -> of(switch (use.purpose()) {
+                case READ -> new Operation.ReadAccount("fees:USD", null);
+                case PAY_OUT -> new Transfer(UUID.randomUUID().toString(), "c0", "funding:USD", 1, "USD");
+                case CREATE_KEY -> Operation.CreateApiKey.random("admin");
+            }).withHeader("Authorization", "Bearer " + use.secret());
             case Operation.ReadAccount read ->
                 Request.get("/v1/accounts/" + read.account() + (read.asOf() == null ? "" : "?as_of=" + read.asOf()));
             case Operation.ReadPayment read -> Request.get("/v1/payments/" + read.payment());
@@ -108,7 +123,7 @@ record Requests(WebhookSigner signer) {
         };
     }
 
-    private static ObjectNode notification(Notify notify) {
+    static ObjectNode notification(Notify notify) {
         Fact fact = notify.fact();
         ObjectNode body = JSON.createObjectNode().put("id", notify.event()).put("type", fact.type());
         if (notify.payment() != null) body.put("payment", notify.payment());

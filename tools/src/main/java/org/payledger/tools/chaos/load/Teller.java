@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.payledger.client.WebhookSigner;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
@@ -19,19 +18,21 @@ import org.payledger.tools.load.Request;
 public final class Teller implements AutoCloseable {
     private final EventLoopGroup loops = LoadClient.newLoops(1);
     private final LoadClient client;
+    private final LoadClient keyless;
     private final Requests requests;
     private final Recorder recorder;
 
     public Teller(LoadSettings settings, String webhookSecret, Recorder recorder) {
         client = new LoadClient(loops.next(), settings);
-        requests = new Requests(new WebhookSigner(webhookSecret));
+        keyless = new LoadClient(loops.next(), Caller.withoutKey(settings));
+        requests = new Requests(webhookSecret);
         this.recorder = recorder;
     }
 
     /** One attempt, whose outcome may be unknown. */
     public Reply attempt(int node, Operation operation) {
         long sent = recorder.now();
-        Reply reply = unrecorded(node, requests.of(operation));
+        Reply reply = send(operation instanceof Operation.UseApiKey ? keyless : client, node, requests.of(operation));
         recorder.exchanges().add(new Exchange(operation, node, sent, sent, recorder.now(), reply));
         return reply;
     }
@@ -51,8 +52,12 @@ public final class Teller implements AutoCloseable {
 
     /** For requests that are no part of the history, such as those for a node's status. */
     public Reply unrecorded(int node, Request request) {
+        return send(client, node, request);
+    }
+
+    private static Reply send(LoadClient through, int node, Request request) {
         var reply = new CompletableFuture<Reply>();
-        client.sendTo(node, request, response -> reply.complete(Caller.reply(response)));
+        through.sendTo(node, request, response -> reply.complete(Caller.reply(response)));
         return reply.join();
     }
 

@@ -21,7 +21,9 @@ public enum Scenario {
     OVERTAKEN_ORDER,
     DECLINED_ORDER,
     ORDER_IN_OLD_COPY,
-    RIVAL_ORDERS;
+    RIVAL_ORDERS,
+    REVOKED_KEYS,
+    RESTORED_BACKUP;
 
     /** Each node has a replica of every shard. */
     int nodes() {
@@ -52,6 +54,8 @@ public enum Scenario {
             case DECLINED_ORDER -> orders.declined();
             case ORDER_IN_OLD_COPY -> orders.inOldCopy();
             case RIVAL_ORDERS -> orders.rivals();
+            case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
+            case RESTORED_BACKUP -> new RestoreScript(stage).play();
         }
     }
 

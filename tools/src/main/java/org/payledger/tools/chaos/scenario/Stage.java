@@ -142,6 +142,10 @@ public final class Stage implements AutoCloseable {
         return commands;
     }
 
+    Recorder recorder() {
+        return recorder;
+    }
+
     Findings findings() {
         return findings;
     }

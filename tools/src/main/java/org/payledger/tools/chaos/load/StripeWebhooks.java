@@ -1,0 +1,62 @@
+package org.payledger.tools.chaos.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.payledger.tools.chaos.history.Views.JSON;
+
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Locale;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.load.Request;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Facts as Stripe's signed events, for a payment with one charge that was captured whole. */
+record StripeWebhooks(String secret) {
+    private static final String ALGORITHM = "HmacSHA256";
+
+    Request of(Notify notify, Stripe charge) {
+        Fact fact = notify.fact();
+        String chargeId = "ch_" + notify.payment();
+        String outcome = fact.type().substring(fact.type().indexOf('.') + 1);
+        ObjectNode event = JSON.createObjectNode().put("id", "evt_" + notify.event()).put("object", "event")
+                .put("livemode", true);
+        ObjectNode object = event.putObject("data").putObject("object").put("currency",
+                charge.currency().toLowerCase(Locale.ROOT));
+        object.putObject("metadata").put("payledger_payment", requireNonNull(notify.payment()));
+        if (fact.refund() != null) {
+            event.put("type", "refund.updated");
+            object.put("object", "refund").put("id", fact.refund()).put("charge", chargeId)
+                    .put("amount", fact.amount()).put("status", outcome);
+        } else if (fact.dispute() != null) {
+            boolean opened = outcome.equals("opened");
+            event.put("type", opened ? "charge.dispute.created" : "charge.dispute.closed");
+            object.put("object", "dispute").put("id", fact.dispute()).put("charge", chargeId)
+                    .put("amount", fact.amount()).put("status", opened ? "needs_response" : outcome);
+        } else {
+            event.put("type", "charge.succeeded");
+            object.put("object", "charge").put("id", chargeId).put("amount", charge.amount())
+                    .put("amount_captured", charge.amount()).put("captured", true).put("paid", true)
+                    .put("status", "succeeded");
+        }
+        byte[] body = JSON.writeValueAsBytes(event);
+        return Request.post("/v1/notifications/stripe", body).withHeader("Stripe-Signature", signature(body));
+    }
+
+    private String signature(byte[] body) {
+        long now = Instant.now().getEpochSecond();
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM));
+            mac.update((now + ".").getBytes(UTF_8));
+            return "t=" + now + ",v1=" + HexFormat.of().formatHex(mac.doFinal(body));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+        }
+    }
+}
