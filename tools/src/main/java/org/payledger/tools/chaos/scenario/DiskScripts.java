@@ -1,6 +1,7 @@
 package org.payledger.tools.chaos.scenario;
 
 import static org.payledger.tools.chaos.check.Promise.ONE_HISTORY;
+import static org.payledger.tools.chaos.fault.Machine.Setting.CLOCK_OFFSET_SECONDS;
 import static org.payledger.tools.chaos.fault.Machine.Setting.CREATES_FAIL;
 
 import java.io.IOException;
@@ -20,8 +21,10 @@ record DiskScripts(Stage stage, Testbed bed) {
     /**
      * A minority of machines is put back to snapshots, witnesses and all. Another minority has been cut off since those were
      * taken. Together they are a majority that lacks payments, and the one node that has them is down.
+     *
+     * @param clockBehind whether the restored machines' clocks are wrong too, so that their witnesses seem to be from the future
      */
-    void restoredMachines() throws IOException, InterruptedException, TimeoutException {
+    void restoredMachines(boolean clockBehind) throws IOException, InterruptedException, TimeoutException {
         int minority = bed.nodes().size() / 2;
         List<Integer> behind = bed.nodes().subList(0, minority);
         List<Integer> restored = bed.nodes().subList(minority, 2 * minority);
@@ -33,12 +36,29 @@ record DiskScripts(Stage stage, Testbed bed) {
         stage.pay(current);
         Thread.sleep(Stage.AGEING);
         stage.kill(current);
-        for (MachineImage image : images)
+        for (MachineImage image : images) {
             image.restore(bed);
+            if (clockBehind) bed.machine(image.node()).set(CLOCK_OFFSET_SECONDS, -60);
+        }
         stage.heal();
         stage.start(restored);
         stage.tempt(bed.nodes().subList(0, 2 * minority));
         stage.start(current);
+    }
+
+    /** Every machine loses power. The first two to return are one that was behind and one with an old disk. */
+    void oldAtPowerLoss() throws IOException, InterruptedException, TimeoutException {
+        stage.isolate(List.of(0));
+        MachineImage old = MachineImage.take(bed, 1, "old");
+        stage.pay(List.of(1, 2));
+        stage.kill(bed.nodes());
+        old.restore(bed);
+        for (int node : bed.nodes())
+            bed.reboot(node);
+        stage.heal();
+        stage.start(List.of(0, 1));
+        stage.tempt(List.of(0, 1));
+        stage.start(bed.nodes());
     }
 
     /** Caution has a limit: with one node dead, the shard must outlast a short pause and a restart of another. */

@@ -134,6 +134,21 @@ record OrderScripts(Stage stage, Testbed bed) {
         stage.start(bed.nodes());
     }
 
+    /** The two nodes that were given up were not lost after all. They return together, at first out of the survivor's reach. */
+    void lostNodesReturn() throws IOException, InterruptedException, TimeoutException {
+        List<Integer> lost = List.of(1, 2);
+        stage.kill(List.of(2));
+        stage.pay(List.of(0));
+        stage.kill(List.of(1));
+        Thread.sleep(Stage.AGEING);
+        force(List.of(0));
+        stage.pay(List.of(0));
+        stage.isolate(List.of(0));
+        stage.start(lost);
+        stage.tempt(lost);
+        stage.heal();
+    }
+
     /** Does as the runbook says: gives the order on one survivor, and on the next if a shard still has no leader. */
     void force(List<Integer> survivors) throws IOException, InterruptedException, TimeoutException {
         for (int turn = 0; turn < ROUNDS * survivors.size(); turn++) {

@@ -8,6 +8,8 @@ import java.util.concurrent.TimeoutException;
 public enum Scenario {
     RESTORED_MACHINE,
     RESTORED_MACHINES_OF_FIVE,
+    RESTORED_MACHINE_CLOCK_BEHIND,
+    OLD_DISK_AT_POWER_LOSS,
     RESTART_BESIDE_DEAD_NODE,
     SWAPPED_DISKS,
     CLONED_DISK,
@@ -22,6 +24,8 @@ public enum Scenario {
     DECLINED_ORDER,
     ORDER_IN_OLD_COPY,
     RIVAL_ORDERS,
+    LOST_NODES_RETURN,
+    CLOCKS_AHEAD_AT_RESTART,
     REVOKED_KEYS,
     RESTORED_BACKUP;
 
@@ -31,7 +35,10 @@ public enum Scenario {
     }
 
     boolean needsMachines() {
-        return this == UNWRITABLE_DISK || this == STALE_ORDER || this == RIVAL_ORDERS;
+        return switch (this) {
+            case RESTORED_MACHINE_CLOCK_BEHIND, UNWRITABLE_DISK, STALE_ORDER, RIVAL_ORDERS, CLOCKS_AHEAD_AT_RESTART -> true;
+            default -> false;
+        };
     }
 
     void play(Stage stage) throws IOException, InterruptedException, TimeoutException {
@@ -39,7 +46,9 @@ public enum Scenario {
         var copies = new CopyScripts(stage, stage.bed());
         var orders = new OrderScripts(stage, stage.bed());
         switch (this) {
-            case RESTORED_MACHINE, RESTORED_MACHINES_OF_FIVE -> disks.restoredMachines();
+            case RESTORED_MACHINE, RESTORED_MACHINES_OF_FIVE -> disks.restoredMachines(false);
+            case RESTORED_MACHINE_CLOCK_BEHIND -> disks.restoredMachines(true);
+            case OLD_DISK_AT_POWER_LOSS -> disks.oldAtPowerLoss();
             case RESTART_BESIDE_DEAD_NODE -> disks.restartBesideDeadNode();
             case SWAPPED_DISKS -> disks.swapped();
             case CLONED_DISK -> disks.cloned();
@@ -54,6 +63,8 @@ public enum Scenario {
             case DECLINED_ORDER -> orders.declined();
             case ORDER_IN_OLD_COPY -> orders.inOldCopy();
             case RIVAL_ORDERS -> orders.rivals();
+            case LOST_NODES_RETURN -> orders.lostNodesReturn();
+            case CLOCKS_AHEAD_AT_RESTART -> new ClockScripts(stage, stage.bed()).aheadAtRestart();
             case REVOKED_KEYS -> new AccessScripts(stage, stage.bed()).revokedKeys();
             case RESTORED_BACKUP -> new RestoreScript(stage).play();
         }
