@@ -10,10 +10,7 @@ import org.payledger.tools.chaos.check.Books.Possible;
 import org.payledger.tools.chaos.check.Books.Step;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
-import org.payledger.tools.chaos.history.Operation;
-import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
-import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Views.Account;
 
 /** Balances: in the books at every ledger time, and as clients read them. */
@@ -43,11 +40,8 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
         Instant time = step.commit().transaction().time();
         long left = creditLimit + books.asOf(account, time, totals -> totals.balance() - totals.held());
         findings.expect(NO_OVERDRAFT, left >= 0, () -> account + " is short by " + -left + " after " + step);
-        Operation cause = step.commit().cause();
-        // Of a keyed refund, only the merchant's share is voluntary; the fee account's is taken whatever it holds.
-        boolean voluntary = cause instanceof Refund ? !account.startsWith("fees:") : !(cause instanceof Capture);
         Outcome outcome = outcomes.byTransaction().get(step.commit().transaction().id());
-        if (outcome != null && voluntary) {
+        if (outcome != null && Books.isVoluntary(account, step)) {
             // Away from the account's home, the most that can be asked is that the debt was paid at some instant.
             findings.expect(NO_OVERDRAFT,
                     books.owedAtHome(account, steps, step) == 0

@@ -13,8 +13,10 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Window;
 
 /** Each account's running totals on each partition: what it held at a ledger time, and could have held in a window. */
@@ -66,6 +68,13 @@ final class Books {
 
     static boolean mayBeNegative(String account) {
         return account.startsWith("funding:") || account.startsWith(OWED);
+    }
+
+    /** Whether the ledger had to refuse this keyed request's debit if the account could not pay. */
+    static boolean isVoluntary(String account, Step step) {
+        Operation cause = step.commit().cause();
+        // Of a keyed refund, only the merchant's share is voluntary; the fee account's is taken whatever it holds.
+        return cause instanceof Refund ? !account.startsWith("fees:") : !(cause instanceof Capture);
     }
 
     static @Nullable String endedHold(Commit commit) {

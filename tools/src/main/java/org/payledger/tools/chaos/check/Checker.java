@@ -22,6 +22,7 @@ public final class Checker {
         var listings = new ListingCheck(journal, books, payments, findings);
 
         balances.neverOverdrawn();
+        new AffordabilityCheck(books, outcomes, findings).run();
         facts.money(journal);
         endings.expiries(journal, outcomes);
         new RefusalCheck(outcomes, payments, books, endings, findings).run();

@@ -9,6 +9,7 @@ public enum Promise {
     ZERO_SUM("Every transaction and snapshot sums to zero"),
     ORDER("Each shard's order agrees with the order clients saw"),
     NO_OVERDRAFT("No account is overdrawn at any ledger time, and debt is repaid first"),
+    AFFORDABLE("The debits that were accepted were affordable together"),
     FRESH_READS("A read holds all that was acknowledged before it, and nothing unsent"),
     TRUE_REFUSALS("Every refusal was true while its request was open"),
     FACTS("A payment only moves forward, and its money follows its facts"),

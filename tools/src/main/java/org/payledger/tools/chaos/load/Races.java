@@ -43,6 +43,7 @@ record Races(Caller caller, Population people, RandomGenerator random) {
         stories.get(random.nextInt(stories.size())).run();
         if (random.nextInt(stories.size()) == 0) unnamedRefunds();
         if (random.nextInt(4 * stories.size()) == 0) longHold();
+        if (random.nextInt(8 * stories.size()) == 0) new PayoutRace(caller, random).start();
     }
 
     /** Facts come in any order, repeat and contradict each other, often after the merchant was paid out. */

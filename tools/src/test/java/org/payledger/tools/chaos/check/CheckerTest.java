@@ -1,6 +1,7 @@
 package org.payledger.tools.chaos.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.tools.chaos.check.Promise.AFFORDABLE;
 import static org.payledger.tools.chaos.check.Promise.ANSWERS;
 import static org.payledger.tools.chaos.check.Promise.DURABLE;
 import static org.payledger.tools.chaos.check.Promise.FACTS;
@@ -113,6 +114,25 @@ class CheckerTest {
         breaks(NO_OVERDRAFT, paidOut(paidOut(new Story(), "k2", 500), "k3", 41));
         breaks(NO_OVERDRAFT,
                 paidOut(new Story().post(1, "txn_9", "shortfall", entries("owed:shop -5, shop 5")), "k2", 1));
+    }
+
+    @Test
+    void racingPayoutsMustBeAffordableTogether() {
+        holds(payoutsRacingAFailure(240));
+        assertThat(payoutsRacingAFailure(241).check().broken()).containsExactly(AFFORDABLE);
+    }
+
+    /** The shop has 540. Each payout alone could have come first, and a loan keeps the balance above zero. */
+    private static Story payoutsRacingAFailure(long second) {
+        var story = new Story();
+        long sent = story.next().start();
+        return story.post(0, "txn_8", "shortfall", entries("owed:shop -600, shop 600"))
+                .askSince(sent, payout("a", 300), created("trf_a"))
+                .post(1, "trf_a", "transfer", entries("shop -300, funding:USD 300"))
+                .askSince(sent, payout("b", second), created("trf_b"))
+                .post(1, "trf_b", "transfer", entries("shop " + -second + ", funding:USD " + second))
+                .askSince(sent, new Notify("evt", "pay_1", null, Fact.FAILED), accepted(200))
+                .postFact(Fact.FAILED, "ann 600, shop -540, fees:USD -60");
     }
 
     @Test
