@@ -74,7 +74,7 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--shards", description = "Shards in its own cluster.")
     private int shards = 4;
 
-    @Option(names = "--port", description = "The first of the loopback ports that it uses, 55 for three nodes. Default: free ones")
+    @Option(names = "--port", description = "The first of the loopback ports that its nodes use, up to 46 for three. Default: free ones")
     private @Nullable Integer port;
 
     @Option(names = "--default-settings", description = "Do not make its nodes checkpoint and retire sub-accounts unusually often.")

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Relays TCP from one loopback port to another. A blocked direction is silent, as in a real partition: its bytes wait,
+ * Relays TCP from a free loopback port to another. A blocked direction is silent, as in a real partition: its bytes wait,
  * and arrive late unless the connections are reset first.
  */
 final class Proxy implements AutoCloseable {
@@ -43,9 +43,9 @@ final class Proxy implements AutoCloseable {
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();
     private volatile double cutShare;
 
-    Proxy(int port, int targetPort) throws IOException {
+    Proxy(int targetPort) throws IOException {
         this.targetPort = targetPort;
-        listener = new ServerSocket(port, 1024, InetAddress.getLoopbackAddress());
+        listener = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress());
         Thread.startVirtualThread(this::accept);
     }
 

@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A local cluster with a proxy on every path and a bendable machine under every node, as far as the chosen faults need
- * them. The proxies take the ports after the cluster's own.
+ * them.
  */
 public final class Testbed implements AutoCloseable {
     private static final int SPARE_PORTS = 40;
@@ -46,9 +46,9 @@ public final class Testbed implements AutoCloseable {
     private int lastNode;
     private int lastPort;
 
-    /** The number of ports that a testbed may use. */
+    /** The number of ports that its nodes may use, with those that are added. */
     public static int ports(int nodes) {
-        return nodes * (nodes + 2) + SPARE_PORTS;
+        return 2 * nodes + SPARE_PORTS;
     }
 
     public Testbed(Path directory, int nodes, int shards, int port) throws IOException {
@@ -98,10 +98,10 @@ public final class Testbed implements AutoCloseable {
 
     private void interpose() throws IOException {
         for (int from : nodes()) {
-            fronts.add(new Proxy(++lastPort, cluster.urls().get(from).getPort()));
+            fronts.add(new Proxy(cluster.urls().get(from).getPort()));
             Map<String, String> overrides = new HashMap<>();
             for (int to : others(from)) {
-                var proxy = new Proxy(++lastPort, cluster.peerAddress(to).port());
+                var proxy = new Proxy(cluster.peerAddress(to).port());
                 peers.put(new Route(from, to), proxy);
                 overrides.put(Integer.toString(to), "127.0.0.1:" + proxy.port());
             }

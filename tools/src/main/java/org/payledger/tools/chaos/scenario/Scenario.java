@@ -36,7 +36,8 @@ public enum Scenario {
 
     boolean needsMachines() {
         return switch (this) {
-            case RESTORED_MACHINE_CLOCK_BEHIND, UNWRITABLE_DISK, STALE_ORDER, RIVAL_ORDERS, CLOCKS_AHEAD_AT_RESTART -> true;
+            case RESTORED_MACHINE_CLOCK_BEHIND, UNWRITABLE_DISK, STALE_ORDER, RIVAL_ORDERS, CLOCKS_AHEAD_AT_RESTART ->
+                true;
             default -> false;
         };
     }

@@ -68,7 +68,7 @@ public final class Stage implements AutoCloseable {
         this.directory = Files.createDirectories(directory);
         commands = new Commands(directory.resolve("commands.log"));
         Path root = directory.resolve("cluster");
-        int port = LocalCluster.freePorts(Testbed.ports(nodes));
+        int port = LocalCluster.freePorts(2 * nodes);
         List<String> init = new ArrayList<>(
                 List.of("init", "--dir=" + root, "--shards=" + SHARDS, "--replicas=" + nodes));
         IntStream.range(0, nodes).forEach(node -> init.add("127.0.0.1:" + (port + 2 * node)));
