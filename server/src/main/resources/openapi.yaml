@@ -1069,19 +1069,31 @@ components:
         metadata: {$ref: '#/components/schemas/Metadata'}
         created: {$ref: '#/components/schemas/Time'}
         amount_refunded: {type: integer, description: 'Succeeded refunds, capped at the amount.'}
-        amount_disputed: {type: integer, description: 'Open and lost disputes, capped at the amount.'}
+        amount_disputed: {type: integer, description: 'Open and lost disputes, less what was reinstated, capped at the amount.'}
+        charge: {type: string, description: "The processor's charge that the payment is bound to, if it is."}
+        processor_account: {type: string, description: The connected account that made that charge.}
+        amount_captured: {type: integer, description: What that charge has collected. The rest has gone back.}
         refunds:
           type: array
           items:
             type: object
             required: [id, amount, status]
-            properties: {id: {type: string}, amount: {type: integer}, status: {enum: [succeeded, failed]}}
+            properties:
+              id: {type: string}
+              amount: {type: integer}
+              status: {enum: [succeeded, failed]}
+              processor_id: {type: string, description: "The processor's id, if the refund is listed under another."}
+              reported: {const: false, description: Present until the processor reports a refund that you started.}
         disputes:
           type: array
           items:
             type: object
             required: [id, amount, status]
-            properties: {id: {type: string}, amount: {type: integer}, status: {enum: [open, lost, won]}}
+            properties:
+              id: {type: string}
+              amount: {type: integer}
+              status: {enum: [open, lost, won]}
+              amount_reinstated: {type: integer, description: 'What the processor has given back, if anything.'}
         entries:
           type: array
           description: The payment's current net for each account.
@@ -1126,10 +1138,15 @@ components:
           type: object
           required: [type]
           properties:
-            type: {$ref: '#/components/schemas/FactType'}
+            type: {anyOf: [{$ref: '#/components/schemas/FactType'}, {const: payment.processing}]}
             refund: {type: string}
             dispute: {type: string}
             amount: {type: integer}
+            charge: {type: string, description: Only the facts of the charge that the payment is bound to count.}
+            processor_account: {type: string}
+            amount_captured: {type: integer, description: "The charge's running total."}
+            amount_reinstated: {type: integer, description: "The dispute's running total."}
+            refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
         hold: {type: string}
         reverses: {type: string}
     Hold:
@@ -1162,17 +1179,25 @@ components:
         refund: {$ref: '#/components/schemas/Key'}
         dispute: {$ref: '#/components/schemas/Key'}
         amount: {$ref: '#/components/schemas/Amount'}
+        timestamp:
+          type: string
+          format: date-time
+          description: When it happened at the processor. It changes no money, and only tells a late win from a contradiction.
     Exception:
       type: object
       required: [id, kind, subject, detail, created, status]
       properties:
         id: {type: string}
-        kind: {enum: [contradiction, excess, unmatched, unknown_payment, pending_too_long]}
+        kind: {enum: [contradiction, excess, unmatched, unknown_payment, pending_too_long, second_charge, unfollowed,
+                      healing_gap]}
         subject: {type: string}
         detail: {type: string}
         created: {$ref: '#/components/schemas/Time'}
         status: {enum: [open, closed]}
-        note: {type: string}
+        note: {type: string, description: The first note that it was closed with.}
+        already_closed:
+          type: boolean
+          description: Only in the answer to closing. True if another note had closed it, so that yours was not kept.
     ApiKey:
       type: object
       required: [id, name, role, enabled]

@@ -3,7 +3,7 @@ package org.payledger.ledger.gateway;
 /** What became of a fact. In each case, that is durable. */
 public enum Delivery {
     APPLIED,
-    /** Its payment is not what it assumed, and that is listed as an anomaly. */
+    /** The ledger does not follow it as it was given, and that is listed as an anomaly. */
     CONTRADICTED,
     /** Kept for a key that has no payment yet. */
     PARKED,

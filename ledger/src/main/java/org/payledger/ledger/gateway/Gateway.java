@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
@@ -38,6 +39,7 @@ public final class Gateway {
     final Calls calls;
     final SpanReads spans;
     final Errands errands;
+    final Notices notices;
 
     private final Ids ids;
     private final LostIds lostIds;
@@ -57,7 +59,8 @@ public final class Gateway {
         Invitations invitations = new Invitations(calls, rules.idleMicros());
         errands = new Errands(calls, spans, invitations);
         lostIds = new LostIds(calls);
-        keyed = new KeyedRequests(calls, errands, invitations, lostIds);
+        notices = new Notices(calls, errands, lostIds);
+        keyed = new KeyedRequests(calls, errands, invitations, lostIds, notices);
         snapshots = new Snapshots(calls, spans);
         statements = new Statements(calls, spans, snapshots);
         listings = new Listings(calls);
@@ -94,43 +97,34 @@ public final class Gateway {
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {
-        return notify(payment, fact, Errands.ALWAYS);
+        return notify(payment, Notice.of(fact), Errands.ALWAYS);
     }
 
-    public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact, BooleanSupplier wanted) {
-        CompletableFuture<Reply> first = lostIds.isReachable(payment)
-                ? deliver(payment, fact, wanted)
-                : completedFuture(new Reply.Lost());
-        return first.thenCompose(reply -> reply instanceof Reply.Lost
-                ? lostIds.replacement(payment).thenCompose(replacement -> deliver(replacement, fact, wanted))
-                : completedFuture(reply)).thenApply(KeyedRequests::delivery);
-    }
-
-    private CompletableFuture<Reply> deliver(TransactionId payment, Fact fact, BooleanSupplier wanted) {
-        return errands.run(aids -> {
-            Command command = new Command.Notify(payment, fact, aids);
-            return aids.isEmpty() ? calls.start(payment.shard(), command) : calls.write(payment.shard(), command);
-        }, wanted);
+    public CompletableFuture<Delivery> notify(TransactionId payment, Notice notice, BooleanSupplier wanted) {
+        return notices.deliver(payment, notice, wanted);
     }
 
     public CompletableFuture<Delivery> notifyByKey(String key, Fact fact) {
-        return notifyByKey(key, fact, Errands.ALWAYS);
+        return notifyByKey(key, Notice.of(fact), Errands.ALWAYS);
     }
 
-    public CompletableFuture<Delivery> notifyByKey(String key, Fact fact, BooleanSupplier wanted) {
-        return keyed.notify(key, fact, wanted);
+    public CompletableFuture<Delivery> notifyByKey(String key, Notice notice, BooleanSupplier wanted) {
+        return notices.deliverByKey(key, notice, wanted);
     }
 
-    /** Lists a fact whose payment id does not parse. */
-    public CompletableFuture<Delivery> notifyUnknown(String id, Fact fact) {
-        return calls.start(calls.shardOf(SlotMap.slotOf(id)), new Command.NotifyUnknown(id, fact))
-                .thenApply(KeyedRequests::delivery);
+    /** Lists a notice whose payment id does not parse. */
+    public CompletableFuture<Delivery> notifyUnknown(String id, Notice notice) {
+        return flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, notice.describe()).thenApply(_ -> Delivery.UNKNOWN_PAYMENT);
     }
 
-    /** Lists a matter for an operator, once however often it is flagged. */
+    /** Lists a matter for an operator, once however often it is flagged. A long subject or detail is cut short. */
     public CompletableFuture<Void> flag(Anomaly.Kind kind, String subject, String detail) {
-        return calls.start(calls.shardOf(SlotMap.slotOf(subject)), new Command.Flag(kind, subject, detail))
-                .thenRun(() -> {});
+        return notices.flag(kind, subject, detail).thenRun(() -> {});
+    }
+
+    /** Takes a matter that was flagged off the list, unless an operator has closed it. */
+    public CompletableFuture<Void> withdraw(Anomaly.Kind kind, String subject, String detail) {
+        return notices.withdraw(kind, subject, detail).thenRun(() -> {});
     }
 
     /** An id that was lost in a restore finds the transaction that its key has made since. */

@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
-import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -18,9 +17,6 @@ import org.payledger.ledger.protocol.Reply;
  * wrong if several run at once, or none for a while; a chore that fails is simply done on a later run.
  */
 public final class Janitor {
-    /** Facts that were parked more recently are most likely about to be carried off by their payment. */
-    private static final long SETTLE_MICROS = 2_000_000;
-
     /**
      * A sweep that goes a page further on each run, and never overlaps itself. A long one speeds up as it goes: 150 pages
      * take as many runs, and 5,000 about 600.
@@ -65,7 +61,8 @@ public final class Janitor {
         chores = List.of(new Chore(cursor -> calls.write(shard, new Command.Tick()).thenApply(_ -> cursor)),
                 new Chore(cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
-                new Chore(this::deliverParked),
+                new Chore(cursor -> eachName(new Query.ParkedKeys(cursor), key -> gateway.notices.review(shard, key))),
+                new Chore(cursor -> carryReferrals().thenApply(_ -> cursor)),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
                 new Chore(cursor -> reclaimer.run(forcedQuorums).thenApply(_ -> cursor)),
@@ -83,7 +80,7 @@ public final class Janitor {
     }
 
     /** One account's unreachable shard must not hold the sweep back from the others. */
-    private CompletableFuture<byte[]> eachName(Query query, Function<String, CompletableFuture<Reply>> action) {
+    private <T> CompletableFuture<byte[]> eachName(Query query, Function<String, CompletableFuture<T>> action) {
         return calls.read(shard, query).thenCompose(reply -> {
             Reply.Names names = (Reply.Names) reply;
             return Futures.all(names.names(), action).handle((_, _) -> names.cursor());
@@ -108,23 +105,11 @@ public final class Janitor {
                         : completedFuture(retired));
     }
 
-    private CompletableFuture<byte[]> deliverParked(byte[] cursor) {
-        return calls.read(shard, new Query.ParkedKeys(cursor)).thenCompose(reply -> {
-            Reply.Waiting page = (Reply.Waiting) reply;
-            return Futures.all(page.keys(), this::deliver).handle((_, _) -> page.cursor());
-        });
-    }
-
-    private CompletableFuture<List<Reply>> deliver(Reply.Waiting.Key key) {
-        Parked parked = key.parked();
-        long age = key.waitedMicros();
-        return Futures.all(age < SETTLE_MICROS ? List.of() : parked.facts(),
-                fact -> gateway.notifyByKey(parked.key(), fact).thenCompose(delivery -> {
-                    boolean waiting = delivery == Delivery.PARKED;
-                    return waiting && age <= gateway.rules.windowMicros()
-                            ? completedFuture(Reply.OK)
-                            : calls.write(shard, new Command.Unpark(key.hash(), List.of(fact), waiting));
-                }));
+    private CompletableFuture<Boolean> carryReferrals() {
+        return Futures.loop(true, _ -> calls.read(shard, new Query.Referrals())
+                .thenCompose(reply -> ((Reply.Referred) reply).referrals().isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : gateway.notices.refer(reply).thenApply(_ -> Optional.of(true))));
     }
 
     /** Goes on until it has caught up, or is within a page of that. */

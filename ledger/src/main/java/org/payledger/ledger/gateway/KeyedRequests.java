@@ -13,9 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Invitations.Invitation;
 import org.payledger.ledger.model.Accounts;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
@@ -38,13 +36,15 @@ final class KeyedRequests {
     private final Errands errands;
     private final Invitations invitations;
     private final LostIds lostIds;
+    private final Notices notices;
     private final MessageDigest sha256 = Hashes.sha256();
 
-    KeyedRequests(Calls calls, Errands errands, Invitations invitations, LostIds lostIds) {
+    KeyedRequests(Calls calls, Errands errands, Invitations invitations, LostIds lostIds, Notices notices) {
         this.lostIds = lostIds;
         this.calls = calls;
         this.errands = errands;
         this.invitations = invitations;
+        this.notices = notices;
     }
 
     CompletableFuture<Outcome<Recorded>> submit(String text, Order order, boolean repeated, BooleanSupplier wanted) {
@@ -84,26 +84,6 @@ final class KeyedRequests {
                 });
     }
 
-    CompletableFuture<Delivery> notify(String key, Fact fact, BooleanSupplier wanted) {
-        int slot = KeyHash.of(sha256, key).slot();
-        return calls.atOwner(slot, shard -> calls.start(shard, new Command.NotifyKey(key, 0, fact, List.of())))
-                .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                        ? errands.run(aids -> calls.write(claim.shard(),
-                                new Command.NotifyKey(key, claim.time(), fact, aids)), wanted)
-                        : completedFuture(reply))
-                .thenApply(KeyedRequests::delivery);
-    }
-
-    static Delivery delivery(Reply reply) {
-        return switch (reply) {
-            case Reply.Ok _ -> Delivery.APPLIED;
-            case Reply.Contradicted _ -> Delivery.CONTRADICTED;
-            case Reply.Kept _ -> Delivery.PARKED;
-            case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
-            default -> throw expiring();
-        };
-    }
-
     private CompletableFuture<Reply> executeOrRenew(KeyHash key, Digest fingerprint, Reply.Claimed claim, Order order,
             @Nullable Invitation invitation, BooleanSupplier wanted) {
         return execute(key, claim, order, invitation, wanted).thenCompose(reply -> {
@@ -130,27 +110,23 @@ final class KeyedRequests {
                     claim.time());
             return calls.atOwner(key.slot(), shard -> calls.write(shard, redirect))
                     .thenCompose(next -> next instanceof Reply.Claimed redirected
-                            ? execute(key, redirected, amended, null, wanted)
+                            ? notices.handOver(claim.shard(), key, redirected)
+                                    .thenCompose(_ -> execute(key, redirected, amended, null, wanted))
                             : completedFuture(next));
         });
     }
 
     private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order,
             @Nullable Invitation invitation, BooleanSupplier wanted) {
+        if (claim.parked()) {
+            Reply.Claimed handedOver = new Reply.Claimed(claim.shard(), claim.time(), false);
+            return notices.handOver(key, claim).thenCompose(_ -> execute(key, handedOver, order, invitation, wanted));
+        }
         Function<List<Aid>, CompletableFuture<Reply>> send = aids -> calls.write(claim.shard(),
-                new Command.Execute(key, claim.time(), order, claim.early(), aids));
-        CompletableFuture<Reply> result = errands
+                new Command.Execute(key, claim.time(), order, List.of(), aids));
+        return errands
                 .finish(invitation == null ? send.apply(List.of()) : invitation.accompany(claim.shard(), send), send,
                         wanted);
-        if (!claim.early().isEmpty()) {
-            // Only tidying: if this is lost, the janitor delivers the facts again.
-            result.thenAccept(reply -> {
-                if (reply instanceof Reply.Posted posted && posted.recorded().cause() instanceof Cause.Payment) {
-                    calls.write(calls.shardOf(key.slot()), new Command.Unpark(key, claim.early(), false));
-                }
-            });
-        }
-        return result;
     }
 
     /** Any shard would be correct. The payer's home is the one that needs no other's help. */
@@ -173,7 +149,7 @@ final class KeyedRequests {
         return calls.shardOf(SlotMap.slotOf(account));
     }
 
-    private static Unavailable expiring() {
+    static Unavailable expiring() {
         return new Unavailable("the key is at the end of its retention", false);
     }
 }

@@ -14,6 +14,7 @@ import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -51,7 +52,7 @@ final class Listings {
                         new Query.Anomalies(open, last == null ? start : last.rank(), count)),
                 Comparator.comparing(Anomaly.Listed::rank, Anomaly.Rank.ORDER), _ -> true,
                 last -> Cursors.format(Anomaly.Rank.class, last.rank()), limit)
-                .page(IntStream.range(0, calls.shards()).boxed().toList());
+                .page(IntStream.range(0, calls.shards()).boxed().toList()).thenApply(Listings::shortened);
     }
 
     CompletableFuture<Optional<Anomaly.Listed>> close(String id, String note) {
@@ -63,8 +64,21 @@ final class Listings {
                 .thenApply(reply -> ((Reply.Anomalies) reply).anomalies().stream().findFirst());
     }
 
+    /** Ends a page of long texts early. */
+    private static Page<Anomaly.Listed> shortened(Page<Anomaly.Listed> page) {
+        int characters = 0;
+        for (int rows = 1; rows < page.data().size(); rows++) {
+            Anomaly.Listed last = page.data().get(rows - 1);
+            characters += last.anomaly().characters();
+            if (characters >= Frames.FULL_PAGE_BYTES) {
+                return new Page<>(page.data().subList(0, rows), Cursors.format(Anomaly.Rank.class, last.rank()));
+            }
+        }
+        return page;
+    }
+
     private CompletableFuture<Merge.Slice<Anomaly.Listed>> anomalies(int shard, Query.Anomalies query) {
-        return calls.read(shard, query).thenApply(reply -> ((Reply.Anomalies) reply).anomalies())
-                .thenApply(found -> new Merge.Slice<>(shard, found, found.size() == query.limit()));
+        return calls.read(shard, query).thenApply(Reply.AnomalyPage.class::cast)
+                .thenApply(page -> new Merge.Slice<>(shard, page.anomalies(), page.full()));
     }
 }

@@ -16,6 +16,11 @@ public record Anomaly(Kind kind, String subject, String detail, long created, @N
         CONTRADICTION, EXCESS, UNMATCHED, UNKNOWN_PAYMENT, PENDING_TOO_LONG, SECOND_CHARGE, UNFOLLOWED, HEALING_GAP
     }
 
+    /** The length of its texts. */
+    public int characters() {
+        return subject.length() + detail.length() + (note == null ? 0 : note.length());
+    }
+
     /** Where an anomaly comes in a listing: the oldest first. */
     public record Rank(long created, Digest digest) {
         public static final Rank BEFORE_ALL = new Rank(0, new Digest(0, 0));

@@ -65,4 +65,8 @@ public sealed interface Cause {
      */
     @Tag(12)
     record Seal(byte[] chain, List<Total> totals) implements Cause {}
+
+    /** Like {@link Notification}, for a notice that names a charge. */
+    @Tag(40)
+    record Reported(Earlier payment, Notice notice) implements Cause {}
 }

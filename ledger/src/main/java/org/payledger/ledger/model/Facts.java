@@ -7,13 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything known of one payment. Joining is commutative, associative and idempotent, so any order and any repetition
- * of the same facts end in the same value.
+ * A payment's status, refunds and disputes. Releases up to 0.3.0 stored a payment in this form, and joined each fact
+ * into it.
  *
  * @param parts the latest fact of each refund and then of each dispute, in order of id
  */
 public record Facts(Status status, List<Fact> parts) {
     public static final Facts NONE = new Facts(Status.PENDING, List.of());
+    public static final Facts SUCCEEDED = new Facts(Status.SUCCEEDED, List.of());
 
     private static final Comparator<Fact> BY_PART = Comparator.comparing((Fact fact) -> fact.type().isDispute())
             .thenComparing(Fact::id);
@@ -51,6 +52,11 @@ public record Facts(Status status, List<Fact> parts) {
             if (part.type() == type) sum = Math.min(sum + part.amount(), Checks.MAX_AMOUNT + 1);
         }
         return sum;
+    }
+
+    public PaymentTotals totals() {
+        return new PaymentTotals(status, 0, Deductions.of(sum(Fact.Type.REFUND_SUCCEEDED), sum(Fact.Type.DISPUTE_LOST),
+                sum(Fact.Type.DISPUTE_OPENED)));
     }
 
     /** What refunds and disputes ask of the payment, which may be more than it has. */

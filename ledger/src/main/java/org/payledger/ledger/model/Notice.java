@@ -1,5 +1,6 @@
 package org.payledger.ledger.model;
 
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Tag;
 
 /**
@@ -9,6 +10,17 @@ import org.payledger.ledger.codec.Tag;
 public sealed interface Notice {
     static Notice of(Fact fact) {
         return new Plain(fact, 0);
+    }
+
+    static @Nullable Charge chargeOf(Notice notice) {
+        return switch (notice) {
+            case Plain _ -> null;
+            case Processing processing -> processing.charge;
+            case Captured captured -> captured.charge;
+            case Failed failed -> failed.charge;
+            case Refund refund -> refund.charge;
+            case Dispute dispute -> dispute.charge;
+        };
     }
 
     /** The notice in a few words, for an operator. */

@@ -97,7 +97,7 @@ public sealed interface Order {
     /** A refund that the merchant starts. With an empty {@code refund}, the ledger makes up the refund's id. */
     @Tag(7)
     record Refund(TransactionId payment, String refund, long amount, Metadata metadata) implements Order {
-        /** Each refund rewrites all that is known of its payment, so a caller may not make that grow without end. */
+        /** A look-up lists every refund of its payment, so a caller may not add to them without end. */
         public static final int MAX_PER_PAYMENT = 1000;
 
         public Refund {

@@ -1,16 +1,16 @@
 package org.payledger.ledger.model;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
- * Pairs a payment's refunds whose ids the ledger made up with the processor's notices of them, which bear other ids.
- * A later notice of the same amount stands in for such a refund, until one comes under the made-up id itself. The
- * processor reports every refund, so the total ends right even if two of one amount are paired crosswise, and it does not
- * depend on the order of the notices.
+ * How releases up to 0.3.0 paired a payment's refunds whose ids the ledger made up with the processor's notices of them.
+ * A later notice of the same amount stands in for such a refund, until one comes under the made-up id itself.
  *
  * @param arrivals each such refund, and each refund that was first noticed after one of them
  */
@@ -34,22 +34,26 @@ public record Pairing(List<Arrival> arrivals) {
     /** Leaves out each refund that a notice stands in for. */
     public Facts resolve(Facts reported) {
         if (arrivals.isEmpty()) return reported;
-        List<Fact> waiting = new ArrayList<>();
-        Set<Fact> paired = new HashSet<>();
+        Map<String, String> pairs = pairs(reported);
+        return new Facts(reported.status(), reported.parts().stream()
+                .filter(part -> !(part.type().isRefund() && pairs.containsKey(part.id()))).toList());
+    }
+
+    /** The id of the notice that stands in for each made-up id. */
+    public Map<String, String> pairs(Facts reported) {
+        Map<Long, Deque<String>> waiting = new HashMap<>();
+        Map<String, String> pairs = new HashMap<>();
         for (Arrival arrival : arrivals) {
             Fact refund = Objects
                     .requireNonNull(reported.partOf(new Fact(Fact.Type.REFUND_SUCCEEDED, arrival.refund, 1)));
+            Deque<String> requests = waiting.computeIfAbsent(refund.amount(), _ -> new ArrayDeque<>(1));
             if (arrival.requested) {
-                waiting.add(refund);
-            } else {
-                waiting.stream().filter(request -> request.amount() == refund.amount()).findFirst()
-                        .ifPresent(request -> {
-                            waiting.remove(request);
-                            paired.add(request);
-                        });
+                requests.add(arrival.refund);
+            } else if (!requests.isEmpty()) {
+                pairs.put(requests.remove(), arrival.refund);
             }
         }
-        return new Facts(reported.status(), reported.parts().stream().filter(part -> !paired.contains(part)).toList());
+        return pairs;
     }
 
     private Pairing with(Arrival arrival) {

@@ -2,6 +2,7 @@ package org.payledger.ledger.model;
 
 import java.math.BigInteger;
 import java.util.List;
+import org.payledger.ledger.codec.Exact;
 
 /** A payment as it was made, and the function from its facts to its money. */
 public record PaymentTerms(String customer, String merchant, long amount, long fee, String currency) {
@@ -22,10 +23,15 @@ public record PaymentTerms(String customer, String merchant, long amount, long f
     }
 
     public Shares shares(Facts facts) {
-        long returned = facts.status() == Facts.Status.FAILED
+        return shares(facts.totals());
+    }
+
+    public Shares shares(PaymentTotals totals) {
+        Deductions sums = totals.deductions();
+        long returned = totals.status() == Facts.Status.FAILED
                 ? amount
-                : Math.min(amount, facts.sum(Fact.Type.REFUND_SUCCEEDED) + facts.sum(Fact.Type.DISPUTE_LOST));
-        long held = Math.min(amount - returned, facts.sum(Fact.Type.DISPUTE_OPENED));
+                : Math.min(amount, totals.uncaptured() + capped(sums.refunded()) + capped(sums.lost()));
+        long held = Math.min(amount - returned, capped(sums.open()));
         long undone = returned + held;
         long feeKept = undone == 0
                 ? fee
@@ -44,11 +50,17 @@ public record PaymentTerms(String customer, String merchant, long amount, long f
                 : List.of(first, second, third, new Leg(Accounts.disputes(currency), currency, shares.disputes));
     }
 
-    public long amountRefunded(Facts facts) {
-        return Math.min(amount, facts.sum(Fact.Type.REFUND_SUCCEEDED));
+    /** The entries that take the payment from some totals to others. */
+    public List<Leg> change(PaymentTotals from, PaymentTotals to) {
+        Shares before = shares(from);
+        Shares after = shares(to);
+        return after.equals(before)
+                ? List.of()
+                : legs(after.minus(before)).stream().filter(leg -> leg.amount() != 0).toList();
     }
 
-    public long amountDisputed(Facts facts) {
-        return Math.min(amount, facts.sum(Fact.Type.DISPUTE_OPENED) + facts.sum(Fact.Type.DISPUTE_LOST));
+    /** A sum of refunds or disputes, up to the payment's amount. */
+    public long capped(Exact sum) {
+        return sum.fitsLong() ? Math.min(amount, sum.longValueExact()) : amount;
     }
 }

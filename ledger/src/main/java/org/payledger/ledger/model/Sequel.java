@@ -6,7 +6,7 @@ import org.payledger.ledger.codec.Tag;
 /** What has happened to a transaction since it was written. */
 public sealed interface Sequel {
     /**
-     * A payment has facts.
+     * A payment has facts: only that it succeeded, unless a release up to 0.3.0 stored them.
      *
      * @param later how many positions after the payment each transaction about it is
      */
@@ -24,7 +24,19 @@ public sealed interface Sequel {
     @Tag(4)
     record Reversed(TransactionId by) implements Sequel {}
 
-    /** A payment has facts, and among them refunds whose ids the ledger made up and the processor has not used. */
+    /** From 0.2.0 and 0.3.0: a payment has facts, and among them refunds whose ids the ledger made up and the processor has not used. */
     @Tag(5)
     record Paired(Known known, Pairing pairing) implements Sequel {}
+
+    /**
+     * A payment has facts. Its refunds and disputes, and the start of a long timeline, are in rows of their own.
+     *
+     * @param recent how many positions after the payment each of the latest transactions about it is
+     */
+    @Tag(20)
+    record Totalled(PaymentState state, List<Long> recent) implements Sequel {}
+
+    /** Never stored: what a look-up answers in place of {@link Totalled}. */
+    @Tag(21)
+    record Viewed(PaymentView view) implements Sequel {}
 }

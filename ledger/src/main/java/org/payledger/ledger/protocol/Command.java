@@ -10,6 +10,7 @@ import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.TransactionId;
 
@@ -19,21 +20,22 @@ public sealed interface Command {
     @Tag(1)
     record ClaimKey(KeyHash key, Digest fingerprint, int shard, @Nullable Order order) implements Command {}
 
-    /** Step 2, on the shard that the claim names. {@code early} are the facts that were parked under the key. */
+    /** Step 2, on the shard that the claim names. Only old logs have {@code early} facts, once parked under the key. */
     @Tag(2)
     record Execute(KeyHash key, long claimTime, Order order, List<Fact> early, List<Aid> aids) implements Command {}
 
     @Tag(3)
     record Create(AccountDefinition definition, List<Aid> aids) implements Command {}
 
+    /** In old logs only: see {@link Deliver}. */
     @Tag(4)
     record Notify(TransactionId payment, Fact fact, List<Aid> aids) implements Command {}
 
-    /** A fact that names a key: first to the key's shard, with claim time 0, then to the shard that its claim names. */
+    /** In old logs only: see {@link DeliverByKey}. */
     @Tag(5)
     record NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) implements Command {}
 
-    /** Lists a fact whose payment id this ledger never issued. */
+    /** In old logs only: lists a fact whose payment id this ledger never issued. */
     @Tag(6)
     record NotifyUnknown(String id, Fact fact) implements Command {}
 
@@ -41,9 +43,44 @@ public sealed interface Command {
     @Tag(40)
     record Flag(Anomaly.Kind kind, String subject, String detail) implements Command {}
 
-    /** Forgets parked facts: they have been dealt with, or else are listed as unmatched. */
+    /** In old logs only: forgets parked facts, which have been dealt with or else are listed as unmatched. */
     @Tag(7)
     record Unpark(KeyHash key, List<Fact> facts, boolean unmatched) implements Command {}
+
+    @Tag(100)
+    record Deliver(TransactionId payment, Notice notice, List<Aid> aids) implements Command {}
+
+    /** First to the key's shard, with claim time 0, then to the shard that its claim names. */
+    @Tag(101)
+    record DeliverByKey(String key, long claimTime, Notice notice, List<Aid> aids) implements Command {}
+
+    /** A copy of another shard's parked notices: to the shard that the claim names, or with time 0 to the key's. */
+    @Tag(102)
+    record Park(ParkedPage page, long claimTime) implements Command {}
+
+    /** Forgets a key's notices, which have been copied, unless they were touched again since. */
+    @Tag(103)
+    record ForgetParked(KeyHash key, long touched) implements Command {}
+
+    /**
+     * Applies a key's parked notices, or lists them as unmatched, if it is time and this is the place.
+     *
+     * @param claimTime null at first. If the shard is {@link Reply.Unsure}, the time of the claim that names it now, or
+     *        0 if the key has none
+     */
+    @Tag(104)
+    record ReviewParked(String key, @Nullable Long claimTime, List<Aid> aids) implements Command {}
+
+    /** To the shard that a referral names. */
+    @Tag(105)
+    record Refer(Referral referral) implements Command {}
+
+    @Tag(106)
+    record ForgetReferral(Referral referral) implements Command {}
+
+    /** Takes a matter off the list, unless an operator has closed it. */
+    @Tag(107)
+    record Withdraw(Flag flag) implements Command {}
 
     /** To a home: adds a shard to the span. */
     @Tag(8)

@@ -10,6 +10,7 @@ public sealed interface Parcel {
     @Tag(1)
     record OfClaim(KeyHash key, Claim claim) implements Parcel {}
 
+    /** From a move that a release up to 0.3.0 packed. */
     @Tag(2)
     record OfParked(KeyHash key, Parked parked) implements Parcel {}
 
@@ -20,4 +21,7 @@ public sealed interface Parcel {
     /** The time that the source has not seen pass, by which its claims are younger than they look. */
     @Tag(4)
     record OfGaps(List<Gap> gaps) implements Parcel {}
+
+    @Tag(20)
+    record OfNotices(KeyHash key, ParkedPage page) implements Parcel {}
 }

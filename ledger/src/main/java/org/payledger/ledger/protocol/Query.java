@@ -17,7 +17,8 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,Claims _,Packed _,ImpliedClaims _ -> true;
+            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,ImpliedClaims _ ->
+                true;
             default -> false;
         };
     }
@@ -57,7 +58,7 @@ public sealed interface Query {
     @Tag(8)
     record Timeline(TransactionId id) implements Query {}
 
-    /** What came of a key: asked like {@link Command.NotifyKey}. */
+    /** What came of a key: asked like {@link Command.DeliverByKey}. */
     @Tag(9)
     record FindKey(KeyHash key, long claimTime) implements Query {}
 
@@ -80,8 +81,17 @@ public sealed interface Query {
     @Tag(14)
     record IdleParts(byte[] cursor) implements Query {}
 
+    /** The keys whose parked notices need a {@linkplain Command.ReviewParked review}. */
     @Tag(15)
     record ParkedKeys(byte[] cursor) implements Query {}
+
+    /** @param asOwner whether only the key's owner may answer */
+    @Tag(100)
+    record ParkedNotices(KeyHash key, boolean asOwner, byte[] cursor) implements Query {}
+
+    /** Some of the matters that this shard met and another must list. */
+    @Tag(101)
+    record Referrals() implements Query {}
 
     @Tag(16)
     record Overdue() implements Query {

@@ -6,7 +6,6 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
-import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -38,8 +37,9 @@ public sealed interface Reply {
     @Tag(5)
     record Behind() implements Reply {}
 
+    /** @param parked whether notices wait here, which must reach that shard before the order does */
     @Tag(6)
-    record Claimed(int shard, long time, List<Fact> early) implements Reply {}
+    record Claimed(int shard, long time, boolean parked) implements Reply {}
 
     /** The claim is so old that this shard may have forgotten its result. */
     @Tag(7)
@@ -140,13 +140,23 @@ public sealed interface Reply {
     @Tag(28)
     record More(byte[] cursor) implements Reply {}
 
-    @Tag(50)
-    record Waiting(List<Key> keys, byte[] cursor) implements Reply {
-        /** @param waitedMicros leaves out any jump of the clock */
-        public record Key(KeyHash hash, Parked parked, long waitedMicros) {}
-    }
+    /** A page of the notices that a shard has parked under a key. */
+    @Tag(100)
+    record Notices(int shard, long touched, ParkedPage page, byte[] cursor) implements Reply {}
 
-    /** The fact assumed another payment than this one, and is listed as an anomaly. */
+    /** The key's claim named this shard, but has had no result here and may have been redirected. */
+    @Tag(103)
+    record Unsure() implements Reply {}
+
+    /** The shard keeps these until it is told to forget them. */
+    @Tag(101)
+    record Referred(int shard, List<Referral> referrals) implements Reply {}
+
+    /** @param full whether the page was ended by its limit or its size, so that more may follow */
+    @Tag(102)
+    record AnomalyPage(List<Anomaly.Listed> anomalies, boolean full) implements Reply {}
+
+    /** The ledger does not follow the notice as it was given, and has listed an anomaly. */
     @Tag(51)
     record Contradicted() implements Reply {}
 

@@ -4,116 +4,118 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.payledger.ledger.model.Anomaly;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
-import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Finds, lists and closes matters for an operator. */
+/**
+ * Lists and closes matters for an operator. One about a payment is listed on the payment's shard. Any other is listed
+ * on the shard that had its subject's slot when the ledger was made, which no move changes, so that it is listed once.
+ * A shard that meets another's matter keeps a {@link Referral} until a gateway has carried it there.
+ */
 final class Anomalies {
-    /** With this many open, the search for overdue payments waits for some to be closed. It skips none. */
-    private static final int MAX_OPEN_OVERDUE = 10_000;
-    private static final String OVERDUE = "no notification has arrived";
+    private static final int REFERRALS_PER_PAGE = 500;
+    private static final byte[] REFERRED = {'r'};
 
     private final Rows<Anomaly> rows;
     private final Rows<Rows.Present> lists;
+    private final Rows<Referral> referrals;
     private final int shard;
-    private final LedgerRules rules;
+    private final SlotMap genesis;
     private final Ids ids;
     private final Header header;
-    private final Journal journal;
 
-    Anomalies(int shard, Store store, LedgerRules rules, Header header, Journal journal) {
+    Anomalies(int shard, SlotMap genesis, Store store, LedgerRules rules, Header header) {
         rows = new Rows<>(store, Table.EXCEPTIONS, Anomaly.class);
         lists = new Rows<>(store, Table.EXCEPTIONS, Rows.Present.class);
+        referrals = new Rows<>(store, Table.EXCEPTIONS, Referral.class);
         this.shard = shard;
-        this.rules = rules;
+        this.genesis = genesis;
         ids = new Ids(rules);
         this.header = header;
-        this.journal = journal;
     }
 
-    /** Lists whatever is odd about a fact, given what was reported before it and what counts after it. */
-    void review(Recorded payment, Facts before, Fact fact, Facts after) {
-        Facts.Status alone = fact.type() == Fact.Type.PAYMENT_FAILED ? Facts.Status.FAILED : Facts.Status.SUCCEEDED;
-        if (before.status() != Facts.Status.PENDING && before.status() != alone) {
-            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment), "reported as both failed and succeeded");
+    void raise(Recorded payment, Matter matter) {
+        raise(flagOf(payment, matter));
+    }
+
+    boolean isListed(Recorded payment, Matter matter) {
+        return rows.get(RowKeys.anomaly(digest(flagOf(payment, matter)))) != null;
+    }
+
+    void close(Recorded payment, Matter matter, String note) {
+        close(digest(flagOf(payment, matter)), note);
+    }
+
+    /**
+     * Keeps a payment's open anomalies a function of its facts: those that no longer hold are withdrawn, as they would
+     * never have been listed in another order.
+     */
+    void restate(Recorded payment, List<Matter> before, List<Matter> after) {
+        for (Matter matter : before) {
+            if (after.contains(matter)) continue;
+            withdraw(flagOf(payment, matter));
+            if (matter.kind() == Anomaly.Kind.EXCESS) withdraw(flagOf(payment, Matter.OLD_EXCESS));
         }
-        if (fact.type().isPayment()) return;
-        Fact known = before.partOf(fact);
-        if (known != null && known.amount() != fact.amount()) {
-            raise(Anomaly.Kind.CONTRADICTION, ids.format(payment),
-                    (fact.type().isRefund() ? "refund " : "dispute ") + fact.id()
-                            + " was reported with different amounts");
-        }
-        if (after.claimed() > PaymentTerms.of(payment).amount()) {
-            raise(Anomaly.Kind.EXCESS, ids.format(payment), "refunds and disputes exceed the payment");
+        for (Matter matter : after) {
+            if (!before.contains(matter)) raise(payment, matter);
         }
     }
 
-    void misfit(Recorded payment, Fact fact) {
+    void misfit(Recorded payment, String reported) {
         PaymentTerms terms = PaymentTerms.of(payment);
-        raise(Anomaly.Kind.CONTRADICTION, ids.format(payment), "the processor reports " + fact.describe()
-                + ", but the payment is for " + terms.amount() + " " + terms.currency());
+        raise(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the processor reports " + reported
+                + ", but the payment is for " + terms.amount() + " " + terms.currency()));
     }
 
-    Reply unknownPayment(TransactionId id, Fact fact) {
-        return unknownPayment(ids.format(Ids.PAYMENT, id), fact);
-    }
-
-    Reply unknownPayment(String id, Fact fact) {
-        raise(Anomaly.Kind.UNKNOWN_PAYMENT, id, fact.plain().describe());
+    /** An id names its shard, so the matter has a fixed place already. */
+    Reply unknownPayment(TransactionId id, Notice notice) {
+        raise(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, ids.format(Ids.PAYMENT, id), notice.describe()));
         return Reply.ABSENT;
     }
 
-    Reply unmatched(String key, Fact fact) {
-        raise(Anomaly.Kind.UNMATCHED, key, fact.plain().describe());
-        return Reply.ABSENT;
+    Reply unmatched(int slot, String key, Notice notice) {
+        return flag(slot, new Command.Flag(Anomaly.Kind.UNMATCHED, key, notice.describe()));
     }
 
     Reply flag(Command.Flag flag) {
-        raise(flag.kind(), flag.subject(), flag.detail());
+        return flag(SlotMap.slotOf(flag.subject()), flag);
+    }
+
+    /** Replies with the shard to ask next, if the matter is not this one's. */
+    Reply unflag(Command.Flag flag) {
+        withdraw(flag);
+        referrals.delete(referralKey(flag));
+        int home = genesis.shardOf(SlotMap.slotOf(flag.subject()));
+        return home == shard ? Reply.OK : new Reply.Moved(home);
+    }
+
+    Reply referrals() {
+        return new Reply.Referred(shard,
+                referrals.page(REFERRED, key -> key[0] == REFERRED[0], REFERRALS_PER_PAGE).map(Rows.Row::value));
+    }
+
+    Reply accept(Referral referral) {
+        raise(referral.flag());
         return Reply.OK;
     }
 
-    /** The pending payments among the next records that are old enough. */
-    Reply overdue() {
-        if (header.openAnomalies(Anomaly.Kind.PENDING_TOO_LONG) >= MAX_OPEN_OVERDUE) return Reply.ABSENT;
-        List<Long> pending = new ArrayList<>();
-        long upTo = header.overduePosition;
-        for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
-            Recorded next = journal.read(upTo + 1);
-            if (header.clock - next.time() <= rules.pendingMicros()) break;
-            if (isPending(next)) pending.add(next.position());
-        }
-        return upTo == header.overduePosition ? Reply.ABSENT : new Reply.Overdue(pending, upTo);
-    }
-
-    Reply flagOverdue(Command.FlagOverdue command) {
-        if (command.upTo() > journal.lastPosition()) return Reply.ABSENT;
-        for (long position : command.positions()) {
-            Recorded payment = journal.read(position);
-            if (isPending(payment)) raise(Anomaly.Kind.PENDING_TOO_LONG, ids.format(payment), OVERDUE);
-        }
-        header.overduePosition = Math.max(header.overduePosition, command.upTo());
+    Reply forget(Referral referral) {
+        referrals.delete(referralKey(referral.flag()));
         return Reply.OK;
-    }
-
-    void noLongerPending(Recorded payment) {
-        if (payment.position() <= header.overduePosition) {
-            close(digest(Anomaly.Kind.PENDING_TOO_LONG, ids.format(payment), OVERDUE), "a notification arrived");
-        }
     }
 
     /** The first note stands. */
@@ -121,18 +123,56 @@ final class Anomalies {
         Anomaly anomaly = rows.get(RowKeys.anomaly(digest));
         if (anomaly == null) return new Reply.Anomalies(List.of());
         if (anomaly.note() == null) {
-            lists.delete(RowKeys.ranked(true, new Anomaly.Rank(anomaly.created(), digest)));
+            unlist(digest, anomaly);
             put(digest, new Anomaly(anomaly.kind(), anomaly.subject(), anomaly.detail(), anomaly.created(), note));
-            header.countAnomaly(anomaly.kind(), -1);
         }
         return new Reply.Anomalies(List.of(listed(digest)));
     }
 
     Reply list(Query.Anomalies query) {
         byte[] start = RowKeys.ranked(query.open(), query.after());
-        return new Reply.Anomalies(
-                lists.page(RowKeys.concat(start, new byte[1]), key -> key[0] == start[0], query.limit())
-                        .map(row -> listed(RowKeys.digestOf(row.key()))));
+        List<Anomaly.Listed> page = new ArrayList<>();
+        int characters = 0;
+        for (Rows.Row<Rows.Present> row : lists
+                .page(RowKeys.concat(start, new byte[1]), key -> key[0] == start[0], query.limit()).rows()) {
+            if (characters >= Frames.FULL_PAGE_BYTES) return new Reply.AnomalyPage(page, true);
+            page.add(listed(RowKeys.digestOf(row.key())));
+            characters += page.getLast().anomaly().characters();
+        }
+        return new Reply.AnomalyPage(page, page.size() == query.limit());
+    }
+
+    /** Earlier releases listed a matter wherever they met it, so one that is here already stays here. */
+    private Reply flag(int slot, Command.Flag flag) {
+        int home = genesis.shardOf(slot);
+        if (home == shard || !header.follows(RuleVersion.V0_4) || rows.get(RowKeys.anomaly(digest(flag))) != null) {
+            raise(flag);
+            return Reply.ABSENT;
+        }
+        Referral referral = new Referral(home, flag);
+        referrals.put(referralKey(flag), referral);
+        return new Reply.Referred(shard, List.of(referral));
+    }
+
+    private void raise(Command.Flag flag) {
+        Digest digest = digest(flag);
+        if (rows.get(RowKeys.anomaly(digest)) != null) return;
+        put(digest, new Anomaly(flag.kind(), flag.subject(), flag.detail(), header.clock, null));
+        header.countAnomaly(flag.kind(), 1);
+    }
+
+    /** What an operator has closed stays on record. */
+    private void withdraw(Command.Flag flag) {
+        Digest digest = digest(flag);
+        Anomaly anomaly = rows.get(RowKeys.anomaly(digest));
+        if (anomaly == null || anomaly.note() != null) return;
+        unlist(digest, anomaly);
+        rows.delete(RowKeys.anomaly(digest));
+    }
+
+    private void unlist(Digest digest, Anomaly open) {
+        lists.delete(RowKeys.ranked(true, new Anomaly.Rank(open.created(), digest)));
+        header.countAnomaly(open.kind(), -1);
     }
 
     private Anomaly.Listed listed(Digest digest) {
@@ -145,18 +185,16 @@ final class Anomalies {
                 new Rows.Present());
     }
 
-    private boolean isPending(Recorded recorded) {
-        return recorded.cause() instanceof Cause.Payment && journal.track(recorded).sequel() == null;
+    private Command.Flag flagOf(Recorded payment, Matter matter) {
+        return new Command.Flag(matter.kind(), ids.format(payment), matter.detail());
     }
 
-    private void raise(Anomaly.Kind kind, String subject, String detail) {
-        Digest digest = digest(kind, subject, detail);
-        if (rows.get(RowKeys.anomaly(digest)) != null) return;
-        put(digest, new Anomaly(kind, subject, detail, header.clock, null));
-        header.countAnomaly(kind, 1);
+    private byte[] referralKey(Command.Flag flag) {
+        return RowKeys.concat(REFERRED, RowKeys.anomaly(digest(flag)));
     }
 
-    private Digest digest(Anomaly.Kind kind, String subject, String detail) {
-        return Digest.of(Hashes.sha256(), rows.codec().encode(new Anomaly(kind, subject, detail, 0, null)));
+    private Digest digest(Command.Flag flag) {
+        return Digest.of(Hashes.sha256(),
+                rows.codec().encode(new Anomaly(flag.kind(), flag.subject(), flag.detail(), 0, null)));
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Cause;
@@ -26,6 +27,7 @@ final class Journal {
     private final Store store;
     private final Header header;
     private final Rows<Sequel> sequels;
+    private final PaymentRows paymentRows;
     private final Encoder encoder = new Encoder(256);
     private final MessageDigest run = Hashes.sha256();
     private boolean runStarted;
@@ -36,6 +38,7 @@ final class Journal {
         this.store = store;
         this.header = header;
         sequels = new Rows<>(store, Table.STATES, Sequel.class);
+        paymentRows = new PaymentRows(store);
     }
 
     long lastPosition() {
@@ -91,6 +94,12 @@ final class Journal {
         return recorded.id().equals(id) && !(recorded.cause() instanceof Cause.Seal) ? recorded : null;
     }
 
+    @Nullable
+    Tracked findPayment(TransactionId id) {
+        Recorded recorded = find(id);
+        return recorded != null && recorded.cause() instanceof Cause.Payment ? track(recorded) : null;
+    }
+
     /** How the next transaction names an earlier one. */
     Cause.Earlier earlier(Recorded recorded) {
         return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time(),
@@ -112,9 +121,13 @@ final class Journal {
         switch (tracked.sequel()) {
             case Sequel.Known _,Sequel.Paired _ ->
                 tracked.known().later().forEach(later -> timeline.add(read(first.position() + later)));
+            case Sequel.Totalled(_, List<Long> recent) -> Stream
+                    .concat(paymentRows.stretches(first.position()).stream().flatMap(part -> part.later().stream()),
+                            recent.stream())
+                    .forEach(later -> timeline.add(read(first.position() + later)));
             case Sequel.Captured captured -> timeline.add(read(captured.payment().position()));
             case Sequel.Reversed reversed -> timeline.add(read(reversed.by().position()));
-            case Sequel.Released _ -> {
+            case Sequel.Released _,Sequel.Viewed _ -> {
             }
             case null -> {
             }

@@ -2,8 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.util.List;
 import java.util.Objects;
-import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
@@ -20,11 +18,11 @@ final class KeyedOrders {
     private final Journal journal;
     private final Keys keys;
     private final Orders orders;
-    private final EarlyFacts early;
+    private final EarlyNotices early;
     private final Moves moves;
     private final LostClaims lost;
 
-    KeyedOrders(Header header, Territory territory, Journal journal, Keys keys, Orders orders, EarlyFacts early,
+    KeyedOrders(Header header, Territory territory, Journal journal, Keys keys, Orders orders, EarlyNotices early,
             Moves moves, LostClaims lost) {
         this.header = header;
         this.territory = territory;
@@ -53,7 +51,7 @@ final class KeyedOrders {
             Reply reply = execute(new Command.Execute(key, claim.time(), order, List.of(), List.of()));
             if (reply instanceof Reply.Posted || reply instanceof Reply.Refused) return reply;
         }
-        return new Reply.Claimed(claim.shard(), claim.time(), early.parked(row));
+        return new Reply.Claimed(claim.shard(), claim.time(), early.hasAny(key));
     }
 
     /** Only the key's shard knows how long it will keep the key, and so whether a late execution is safe. */
@@ -99,21 +97,18 @@ final class KeyedOrders {
 
     Reply execute(Command.Execute command) {
         if (keys.forgotten(command.claimTime())) return new Reply.Forgotten();
-        byte[] row = RowKeys.key(command.key());
         byte[] resultRow = RowKeys.result(command.claimTime(), command.key().digest());
         KeyResult first = keys.results.get(resultRow);
         if (first instanceof KeyResult.Refused(Refusal refusal)) return new Reply.Refused(refusal, true);
         if (first != null) return new Reply.Posted(journal.read(first.position()), true);
         if (keys.pastWindow(command.claimTime()) && header.ageing.timed()) return new Reply.Lapsed();
-        List<Fact> facts = EarlyFacts.union(command.early(), early.parked(row));
         journal.executing(command.key());
         Reply reply = keys.pastWindow(command.claimTime())
                 ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
-                : orders.execute(command, facts);
+                : early.around(command, disputed -> orders.execute(command, disputed));
         journal.executing(null);
         if (reply instanceof Reply.Posted(Recorded recorded, _)) {
             keys.results.put(resultRow, posted(command.key(), recorded.position()));
-            if (!facts.isEmpty() && recorded.cause() instanceof Cause.Payment) early.unpark(row, facts, false);
         } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
             TransactionId subject = command.order().subject();
             if (subject != null && journal.hasLost(subject)) return new Reply.Lost();
@@ -125,7 +120,7 @@ final class KeyedOrders {
     /** The reply that sends a gateway to step 2 of a key that is known to be claimed here. */
     Reply claimed(KeyHash key) {
         Claim claim = Objects.requireNonNull(keys.claim(RowKeys.key(key)));
-        return new Reply.Claimed(claim.shard(), claim.time(), List.of());
+        return new Reply.Claimed(claim.shard(), claim.time(), false);
     }
 
     /** With claim time 0, this is the key's shard, and the reply may name the shard to ask next. */

@@ -48,7 +48,7 @@ final class Lookahead {
         } else if (command instanceof Command.Execute execute) {
             results.add(RowKeys.result(execute.claimTime(), execute.key().digest()));
             note(execute.order());
-        } else if (command instanceof Command.Notify notify) {
+        } else if (command instanceof Command.Deliver notify) {
             states.add(RowKeys.position(notify.payment().position()));
         }
     }

@@ -121,7 +121,7 @@ final class LostClaims {
                     metadata);
             case Cause.Reversal reversal ->
                 new Order.Reversal(recorded.resolve(reversal.reverses()), reversal.metadata());
-            case Cause.Opening _,Cause.Notification _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+            case Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 throw new IllegalStateException("no key leads to " + recorded);
         };
     }

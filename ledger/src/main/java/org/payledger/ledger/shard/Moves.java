@@ -13,6 +13,7 @@ import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -33,12 +34,12 @@ final class Moves {
     private final AccountBook book;
     private final Postings postings;
     private final Keys keys;
-    private final EarlyFacts early;
+    private final EarlyNotices early;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
 
     Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, Keys keys,
-            EarlyFacts early) {
+            EarlyNotices early) {
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
@@ -109,14 +110,7 @@ final class Moves {
     Reply pack(Move move, byte[] cursor) {
         if (territory.owns(move.from())) {
             territory.reassign(move);
-            // These stay here too, since this may also be the shard that executes their key.
-            byte[] next = RowKeys.FIRST;
-            do {
-                Rows.Page<Parked> parked = page(early.rows, move, next);
-                parked.rows().forEach(
-                        row -> keep('p', row.key(), new Parcel.OfParked(RowKeys.keyOf(row.key()), row.value())));
-                next = parked.next();
-            } while (next.length > 0);
+            early.pack(move, (key, parcel) -> keep('p', key, parcel));
         }
         book.save();
         Rows.Page<AccountRow> page = page(book.rows, move, cursor);
@@ -136,7 +130,8 @@ final class Moves {
         for (Parcel parcel : parcels) {
             switch (parcel) {
                 case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
-                case Parcel.OfParked(KeyHash key, Parked parked) -> early.park(RowKeys.key(key), parked);
+                case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
+                case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
                 case Parcel.OfHome home -> promote(home);
                 case Parcel.OfGaps gaps -> header.ageing.inherit(gaps.gaps(), header.clock);
             }

@@ -8,13 +8,11 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Checks;
-import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
@@ -40,17 +38,17 @@ final class Orders {
         this.payments = payments;
     }
 
-    Reply execute(Command.Execute command, List<Fact> early) {
+    Reply execute(Command.Execute command, boolean disputed) {
         List<Aid> aids = command.aids();
         return switch (command.order()) {
             case Order.Payment order -> pay(
                     new PaymentTerms(order.customer(), order.merchant(), order.amount(), order.fee(), order.currency()),
-                    order.metadata(), null, early, aids);
+                    order.metadata(), null, disputed, aids);
             case Order.Transfer order -> post(_ -> new Cause.Transfer(order.metadata()),
                     Postings.move(order.from(), order.to(), order.currency(), order.amount()), aids);
             case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), aids);
             case Order.Hold order -> hold(order, aids);
-            case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, early, aids));
+            case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, disputed, aids));
             case Order.Release order -> holds.whileOpen(order.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
             case Order.Refund order -> payments.refund(order, command);
@@ -76,11 +74,10 @@ final class Orders {
         return new Reply.Created(false);
     }
 
-    private Reply pay(PaymentTerms terms, Metadata metadata, @Nullable Recorded hold, List<Fact> early,
+    private Reply pay(PaymentTerms terms, Metadata metadata, @Nullable Recorded hold, boolean disputed,
             List<Aid> aids) {
-        List<Leg> legs = terms.legs(terms.shares(Facts.NONE));
+        List<Leg> legs = terms.legs(terms.shares(PaymentTotals.NONE));
         // Early facts are applied with the payment, whose own credits pay for them; they can lack only an open account.
-        boolean disputed = !early.isEmpty() && early.stream().anyMatch(fact -> fact.type().isDispute());
         Reply obstacle = postings.unusable(disputed ? terms.legs(new PaymentTerms.Shares(0, 0, 0, 1)) : legs,
                 PAYMENT_KINDS, aids);
         if (obstacle == null && hold == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, aids);
@@ -88,11 +85,6 @@ final class Orders {
         Recorded payment = postings.post(new Cause.Payment(metadata, hold == null ? null : journal.earlier(hold)),
                 legs);
         if (hold != null) holds.end(hold, new Sequel.Captured(payment.id()));
-        for (Fact fact : early) {
-            Reply applied = payments.apply(journal.track(payment), fact, aids);
-            Checks.invariant(applied instanceof Reply.Ok || applied instanceof Reply.Contradicted,
-                    "a new payment can take any fact", applied);
-        }
         return new Reply.Posted(payment, false);
     }
 
@@ -103,12 +95,12 @@ final class Orders {
         return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
     }
 
-    private Reply capture(Recorded hold, Order.Capture order, List<Fact> early, List<Aid> aids) {
+    private Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Aid> aids) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(terms)) return new Reply.Leapt();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
         return pay(new PaymentTerms(terms.customer(), terms.merchant(), order.amount(), order.fee(), terms.currency()),
-                order.metadata(), hold, early, aids);
+                order.metadata(), hold, disputed, aids);
     }
 
     private Reply reverse(Order.Reversal order, List<Aid> aids) {

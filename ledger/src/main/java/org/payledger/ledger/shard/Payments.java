@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
-import org.payledger.ledger.model.Pairing;
+import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -22,106 +25,197 @@ import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
 
-/** A payment's life after it is made: each new fact is joined, and the difference that it makes is posted. */
+/**
+ * A payment's life after it is made: each new fact is joined, and the difference that it makes is posted. A fact's work
+ * does not depend on how many came before it.
+ */
 final class Payments {
+    /** A look-up lists them all, and must fit in one reply. */
+    static final int MAX_PARTS = 20_000;
+    private static final int MAX_CHARGES = 100;
+    private static final int TIMELINE_STRETCH = 16;
+
+    /** A payment as it is stored, with the end of its timeline. */
+    private record Stored(Recorded recorded, PaymentTerms terms, PaymentState state, List<Long> recent) {
+        Binding binding() {
+            return new Binding(state, terms.amount());
+        }
+    }
+
     private final Header header;
     private final Journal journal;
     private final Postings postings;
     private final Anomalies anomalies;
+    private final OverduePayments overdue;
+    private final OldPayments old;
+    private final PaymentRows rows;
 
-    Payments(Header header, Journal journal, Postings postings, Anomalies anomalies) {
+    Payments(Store store, Header header, Journal journal, Postings postings, Anomalies anomalies,
+            OverduePayments overdue, OldPayments old) {
         this.header = header;
         this.journal = journal;
         this.postings = postings;
         this.anomalies = anomalies;
+        this.overdue = overdue;
+        this.old = old;
+        rows = new PaymentRows(store);
     }
 
-    Reply notify(TransactionId id, Fact fact, List<Aid> aids) {
-        Tracked payment = find(id);
+    Reply notify(TransactionId id, Notice notice, List<Aid> aids) {
+        Tracked payment = journal.findPayment(id);
         if (payment == null && journal.hasLost(id)) return new Reply.Lost();
-        return payment == null ? anomalies.unknownPayment(id, fact) : apply(payment, fact, aids);
+        return payment == null ? anomalies.unknownPayment(id, notice) : apply(payment, notice, aids);
     }
 
-    /** A refund or dispute of some other money moves none. That the payment was collected is true in any case. */
-    Reply apply(Tracked payment, Fact fact, List<Aid> aids) {
-        if (fact.fits(payment.recorded())) return join(payment, fact.plain(), aids);
-        anomalies.misfit(payment.recorded(), fact);
-        Reply reply = fact.type().isPayment() ? join(payment, fact.plain(), aids) : Reply.OK;
-        return reply instanceof Reply.Ok ? new Reply.Contradicted() : reply;
-    }
-
-    private Reply join(Tracked payment, Fact fact, List<Aid> aids) {
-        Facts reported = payment.known().facts();
-        Facts joined = reported.join(fact);
-        Pairing pairing = payment.pairing().notice(fact, reported);
-        anomalies.review(payment.recorded(), reported, fact, pairing.resolve(joined));
-        Reply reply = joined.equals(reported) && pairing.equals(payment.pairing())
-                ? Reply.OK
-                : advance(payment, joined, pairing, Postings.FORCED, earlier -> new Cause.Notification(earlier, fact),
-                        aids);
-        return reply instanceof Reply.Posted ? Reply.OK : reply;
+    /** Replies {@link Reply.Ok} or {@link Reply.Contradicted} once it is done, or else with what the money lacks. */
+    Reply apply(Tracked tracked, Notice notice, List<Aid> aids) {
+        if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
+            return old.apply(tracked, fact, aids);
+        }
+        Stored payment = load(tracked);
+        boolean misfit = misfit(payment, notice);
+        // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
+        if (misfit && !(notice instanceof Notice.Plain plain && plain.fact().type().isPayment())) {
+            return new Reply.Contradicted();
+        }
+        PaymentDraft draft = draft(payment);
+        draft.join(notice);
+        PaymentState next = draft.state();
+        if (next.attempts().size() > MAX_CHARGES
+                || (next.parts() > MAX_PARTS && next.parts() > payment.state.parts())) {
+            anomalies.raise(payment.recorded, new Matter(Anomaly.Kind.UNFOLLOWED,
+                    notice.describe() + " was not applied, as the payment has too many refunds, disputes or charges"));
+            return new Reply.Contradicted();
+        }
+        Binding after = new Binding(next, payment.terms.amount());
+        Reply reply = advance(payment, draft, after, Postings.FORCED,
+                earlier -> notice instanceof Notice.Plain plain
+                        ? new Cause.Notification(earlier, plain.fact().plain())
+                        : new Cause.Reported(earlier, notice),
+                aids);
+        if (!(reply instanceof Reply.Posted || reply instanceof Reply.Ok)) return reply;
+        boolean followed = !misfit && (draft.attempt == Binding.NO_CHARGE || after.matterOf(draft.attempt) == null);
+        return followed ? Reply.OK : new Reply.Contradicted();
     }
 
     /** Unlike a fact, this may be refused: it must fit the payment and the merchant's funds. */
     Reply refund(Order.Refund order, Command.Execute command) {
-        Tracked payment = find(order.payment());
-        if (payment == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
-        String id = order.refund().isEmpty() ? madeUpId(command.key().digest(), command.claimTime()) : order.refund();
-        Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, id, order.amount());
-        PaymentTerms terms = PaymentTerms.of(payment.recorded());
-        Facts facts = payment.known().facts();
-        Fact known = facts.partOf(fact);
+        Tracked tracked = journal.findPayment(order.payment());
+        if (tracked == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
+        boolean named = !order.refund().isEmpty();
+        String id = named ? order.refund() : madeUpId(command.key().digest(), command.claimTime());
+        if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, order, command.aids());
+        Stored payment = load(tracked);
+        PaymentDraft draft = draft(payment);
+        PaymentPart.Refund known = draft.refund(id);
         // The processor's notice of a refund may come before the request for it.
-        if (known != null && (!known.equals(fact) || wasRequested(payment, id))) {
+        if (known.asked() > 0
+                || (known.isReported() && (known.failed() || known.fact().amount() != order.amount()))) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
         }
-        Facts counted = payment.facts();
-        if (known == null && counted.parts().size() >= Order.Refund.MAX_PER_PAYMENT) {
+        if (!known.isReported() && payment.state.requests() >= Order.Refund.MAX_PER_PAYMENT) {
             return Reply.Refused.of(Refusal.Reason.TOO_MANY_REFUNDS);
         }
-        if (known == null
-                && (facts.status() == Facts.Status.FAILED || order.amount() > terms.amount() - counted.claimed())) {
+        draft.put(known.ask(named ? PaymentPart.Request.NAMED : PaymentPart.Request.MADE_UP, order.amount()));
+        draft.visible = true;
+        Binding before = payment.binding();
+        Binding after = new Binding(draft.state(), payment.terms.amount());
+        if (before.status() == Facts.Status.FAILED
+                || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
-        Pairing pairing = order.refund().isEmpty() && known == null && header.ageing.timed()
-                ? payment.pairing().request(id)
-                : payment.pairing();
-        return advance(payment, facts.join(fact), pairing, account -> !account.equals(terms.merchant()),
+        return advance(payment, draft, after, account -> !account.equals(payment.terms.merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), command.aids());
+    }
+
+    /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
+    Reply viewed(Reply reply) {
+        if (!(reply instanceof Reply.Found(Tracked(Recorded payment, Sequel.Totalled(PaymentState state, _))))) {
+            return reply;
+        }
+        return new Reply.Found(new Tracked(payment,
+                new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment).amount()),
+                        state.parts() == 0 ? List.of() : rows.parts(payment.position())))));
+    }
+
+    static boolean isDone(Reply applied) {
+        return applied instanceof Reply.Ok || applied instanceof Reply.Contradicted;
     }
 
     static String madeUpId(Digest key, long claimTime) {
         return "re_" + HexFormat.of().toHexDigits(key.high()) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
     }
 
-    private boolean wasRequested(Tracked payment, String refund) {
-        return journal.timeline(payment.recorded()).stream()
-                .anyMatch(later -> later.cause() instanceof Cause.Refund asked && asked.refund().equals(refund));
+    /** Lists a notice that is about other money than the payment's. */
+    private boolean misfit(Stored payment, Notice notice) {
+        Charge charge = Notice.chargeOf(notice);
+        if (charge != null && !charge.currency().equals(payment.terms.currency())) {
+            anomalies.misfit(payment.recorded, notice.describe());
+            return true;
+        }
+        if (!(notice instanceof Notice.Plain(Fact fact, _)) || fact.fits(payment.recorded)) return false;
+        anomalies.misfit(payment.recorded, fact.describe());
+        return true;
     }
 
-    private Reply advance(Tracked payment, Facts reported, Pairing pairing, Predicate<String> forced,
+    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Predicate<String> forced,
             Function<Cause.Earlier, Cause> cause, List<Aid> aids) {
-        Recorded first = payment.recorded();
-        PaymentTerms terms = PaymentTerms.of(first);
-        PaymentTerms.Shares before = terms.shares(payment.facts());
-        PaymentTerms.Shares after = terms.shares(pairing.resolve(reported));
-        List<Leg> legs = after.equals(before)
-                ? List.of()
-                : terms.legs(after.minus(before)).stream().filter(leg -> leg.amount() != 0).toList();
+        Binding before = payment.binding();
+        List<Leg> legs = payment.terms.change(before.totals(), after.totals());
         Reply obstacle = postings.obstacle(legs, forced, aids);
         if (obstacle != null) return obstacle;
-        Recorded recorded = postings.post(cause.apply(journal.earlier(first)), legs);
-        List<Long> later = new ArrayList<>(payment.known().later());
-        later.add(recorded.position() - first.position());
-        Sequel.Known known = new Sequel.Known(reported, later);
-        journal.setSequel(first, pairing.arrivals().isEmpty() ? known : new Sequel.Paired(known, pairing));
-        if (payment.sequel() == null) anomalies.noLongerPending(first);
-        return new Reply.Posted(recorded, false);
+        Recorded recorded = draft.visible || !legs.isEmpty() || before.status() != after.status()
+                ? postings.post(cause.apply(journal.earlier(payment.recorded)), legs)
+                : null;
+        draft.save();
+        PaymentState next = draft.state();
+        if (recorded != null || !next.equals(payment.state)) {
+            save(payment.recorded, next, payment.recent, recorded);
+            draft.mattersBefore.addAll(before.matters());
+            draft.mattersAfter.addAll(after.matters());
+            overdue.follow(payment.recorded, before, after);
+        }
+        anomalies.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
+        return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
     }
 
-    private @Nullable Tracked find(TransactionId id) {
-        Recorded recorded = journal.find(id);
-        return recorded != null && recorded.cause() instanceof Cause.Payment ? journal.track(recorded) : null;
+    private void save(Recorded payment, PaymentState state, List<Long> recent, @Nullable Recorded latest) {
+        List<Long> later = new ArrayList<>(recent);
+        if (later.size() >= TIMELINE_STRETCH) {
+            rows.put(payment.position(), new PaymentRows.Stretch(recent));
+            later.clear();
+        }
+        if (latest != null) later.add(latest.position() - payment.position());
+        // Most payments only ever succeed, and the older form says that in fewer bytes.
+        journal.setSequel(payment, state.equals(PaymentState.CONFIRMED) && later.size() == 1 && recent.isEmpty()
+                ? new Sequel.Known(Facts.SUCCEEDED, later)
+                : new Sequel.Totalled(state, later));
+    }
+
+    private PaymentDraft draft(Stored payment) {
+        return new PaymentDraft(rows, payment.recorded.position(), payment.state);
+    }
+
+    /** A payment that an earlier release gave refunds or disputes is rewritten here, once, with the same money. */
+    private Stored load(Tracked tracked) {
+        Recorded recorded = tracked.recorded();
+        PaymentTerms terms = PaymentTerms.of(recorded);
+        if (tracked.sequel() instanceof Sequel.Totalled(PaymentState state, List<Long> recent)) {
+            return new Stored(recorded, terms, state, recent);
+        }
+        Sequel.Known known = tracked.known();
+        PaymentState bare = switch (known.facts().status()) {
+            case PENDING -> PaymentState.NONE;
+            case FAILED -> PaymentState.FAILED;
+            case SUCCEEDED -> PaymentState.CONFIRMED;
+        };
+        if (known.facts().parts().isEmpty()) return new Stored(recorded, terms, bare, known.later());
+        PaymentDraft draft = new PaymentDraft(rows, recorded.position(), bare);
+        old.parts(tracked).forEach(draft::put);
+        draft.save();
+        save(recorded, draft.state(), known.later(), null);
+        return load(journal.track(recorded));
     }
 }

@@ -44,6 +44,13 @@ record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder) {
         store.delete(table, key);
     }
 
+    /** The values of all rows whose keys start with a prefix. The caller must know that they are few enough. */
+    List<V> all(byte[] prefix) {
+        List<V> values = new ArrayList<>();
+        store.scan(table, prefix, (key, value) -> RowKeys.startsWith(key, prefix) && values.add(codec.decode(value)));
+        return values;
+    }
+
     /** Up to {@code limit} rows, or fewer large ones, from a key to the first that is not {@code within}. */
     Page<V> page(byte[] from, Predicate<byte[]> within, int limit) {
         List<Row<V>> rows = new ArrayList<>();

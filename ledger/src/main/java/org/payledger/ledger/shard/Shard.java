@@ -1,21 +1,19 @@
 package org.payledger.ledger.shard;
 
-import java.security.MessageDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
@@ -23,8 +21,8 @@ import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
-import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 
@@ -53,7 +51,10 @@ public final class Shard {
     private final Holds holds;
     private final Anomalies anomalies;
     private final Payments payments;
-    private final EarlyFacts early;
+    private final OverduePayments overdue;
+    private final OldParkedFacts oldParked;
+    private final EarlyNotices early;
+    private final KeyedNotices keyedNotices;
     private final Orders orders;
     private final Moves moves;
     private final LostClaims lost;
@@ -61,7 +62,6 @@ public final class Shard {
     private final AccountReads accounts;
     private final Registers registers;
     private final Lookahead lookahead;
-    private final MessageDigest sha256 = Hashes.sha256();
     private final Encoder replies = new Encoder(1 << 12);
     private final Resends resends = new Resends();
     private @Nullable Cut cut;
@@ -81,13 +81,18 @@ public final class Shard {
         keys = new Keys(store, rules, header);
         leaps = new Leaps(store, header);
         holds = new Holds(store, header, book, journal, leaps);
-        anomalies = new Anomalies(number, store, rules, header, journal);
-        payments = new Payments(header, journal, postings, anomalies);
-        early = new EarlyFacts(store, header, anomalies);
+        lost = new LostClaims(store, header, territory, journal, keys);
+        anomalies = new Anomalies(number, genesis, store, rules, header);
+        overdue = new OverduePayments(store, rules, header, journal, anomalies);
+        payments = new Payments(store, header, journal, postings, anomalies, overdue,
+                new OldPayments(header, journal, postings, anomalies, overdue));
+        oldParked = new OldParkedFacts(store, header, anomalies);
+        early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
+                oldParked, payments, anomalies, lost);
         orders = new Orders(book, journal, postings, holds, payments);
         moves = new Moves(store, header, territory, book, postings, keys, early);
-        lost = new LostClaims(store, header, territory, journal, keys);
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
+        keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked);
         accounts = new AccountReads(territory, book, history);
         registers = new Registers(store);
         lookahead = new Lookahead(store, header, book);
@@ -206,19 +211,36 @@ public final class Shard {
                 spans.admit(execute.aids());
                 yield keyed.execute(execute);
             }
-            case Command.Notify(TransactionId payment, Fact fact, List<Aid> aids) -> {
+            case Command.Deliver(TransactionId payment, Notice notice, List<Aid> aids) -> {
                 spans.admit(aids);
-                yield payments.notify(payment, fact, aids);
+                yield payments.notify(payment, notice, aids);
             }
-            case Command.NotifyKey notify -> notifyKey(notify);
+            case Command.DeliverByKey deliver -> {
+                spans.admit(deliver.aids());
+                yield keyedNotices.deliver(deliver);
+            }
+            case Command.ReviewParked review -> {
+                spans.admit(review.aids());
+                yield early.review(review);
+            }
+            case Command.Park park -> early.receive(park);
+            case Command.ForgetParked forget -> early.forget(forget);
+            case Command.Notify(TransactionId payment, Fact fact, List<Aid> aids) ->
+                apply(new Command.Deliver(payment, Notice.of(fact), aids));
+            case Command.NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) ->
+                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), aids));
             case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
                 spans.admit(aids);
                 yield territory.asHome(definition.id(), () -> orders.create(definition, aids));
             }
-            case Command.NotifyUnknown(String id, Fact fact) -> anomalies.unknownPayment(id, fact);
+            case Command.NotifyUnknown(String id, Fact fact) ->
+                anomalies.flag(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
             case Command.Flag flag -> anomalies.flag(flag);
+            case Command.Withdraw(Command.Flag flag) -> anomalies.unflag(flag);
+            case Command.Refer(Referral referral) -> anomalies.accept(referral);
+            case Command.ForgetReferral(Referral referral) -> anomalies.forget(referral);
             case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {
-                early.unpark(RowKeys.key(key), facts, unmatched);
+                oldParked.unpark(RowKeys.key(key), facts, unmatched);
                 yield Reply.OK;
             }
             case Command.Join(String account, int shard) -> territory.asHome(account, () -> spans.join(account, shard));
@@ -237,10 +259,12 @@ public final class Shard {
             case Command.Rejoin(String id, Reply.Standing part) -> territory.asHome(id, () -> mending.rejoin(id, part));
             case Command.Tick _ -> {
                 holds.expireDue();
+                early.tick();
+                overdue.flagSlowCharges();
                 book.save();
                 yield new Reply.Status(status());
             }
-            case Command.FlagOverdue flag -> anomalies.flagOverdue(flag);
+            case Command.FlagOverdue flag -> overdue.flag(flag);
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> registers.set(set);
             case Command.Reclaim reclaim -> lost.reclaim(reclaim);
@@ -252,25 +276,6 @@ public final class Shard {
         };
     }
 
-    private Reply notifyKey(Command.NotifyKey notify) {
-        spans.admit(notify.aids());
-        KeyHash key = KeyHash.of(sha256, notify.key());
-        return switch (keyed.find(key, notify.claimTime())) {
-            case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment -> {
-                Reply reply = payments.apply(found, notify.fact(), notify.aids());
-                // Aids are for the executing shard alone, so they come only with the claim's time.
-                boolean done = reply instanceof Reply.Ok || reply instanceof Reply.Contradicted;
-                yield done || notify.claimTime() != 0 ? reply : keyed.claimed(key);
-            }
-            case Reply.Found _,Reply.Refused _ -> anomalies.unmatched(notify.key(), notify.fact());
-            case Reply.Absent _ -> {
-                early.park(RowKeys.key(key), new Parked(notify.key(), header.clock, List.of(notify.fact())));
-                yield new Reply.Kept();
-            }
-            case Reply elsewhere -> elsewhere;
-        };
-    }
-
     private Reply answer(Query query) {
         return switch (query) {
             case Query.HomeOf(String id, long asOf) -> territory.asHome(id, () -> accounts.home(id, asOf));
@@ -279,9 +284,9 @@ public final class Shard {
             case Query.SharesOf(List<String> ids) -> spans.shares(ids);
             case Query.Find(TransactionId id) -> {
                 Recorded found = journal.find(id);
-                yield found == null ? Reply.ABSENT : new Reply.Found(journal.track(found));
+                yield found == null ? Reply.ABSENT : payments.viewed(new Reply.Found(journal.track(found)));
             }
-            case Query.FindKey(KeyHash key, long claimTime) -> keyed.find(key, claimTime);
+            case Query.FindKey(KeyHash key, long claimTime) -> payments.viewed(keyed.find(key, claimTime));
             case Query.ClaimOf(long keyPrefix) -> keyed.claimOf(keyPrefix);
             case Query.BalanceAt(String id, long asOf) -> accounts.balanceAt(id, asOf);
             case Query.Homes homes -> accounts.homes(homes);
@@ -299,8 +304,10 @@ public final class Shard {
                 yield new Reply.Names(page.map(row -> RowKeys.accountOf(row.key())), page.next());
             }
             case Query.IdleParts(byte[] cursor) -> spans.idleParts(cursor);
-            case Query.ParkedKeys(byte[] cursor) -> early.sweep(cursor);
-            case Query.Overdue _ -> anomalies.overdue();
+            case Query.ParkedKeys(byte[] cursor) -> early.due(cursor);
+            case Query.ParkedNotices parked -> early.read(parked);
+            case Query.Referrals _ -> anomalies.referrals();
+            case Query.Overdue _ -> overdue.find();
             case Query.Claims(Move move, byte[] cursor) -> moves.during(move, () -> moves.claims(move, cursor));
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(cursor));
             case Query.Leaving _ -> moves.unattended();

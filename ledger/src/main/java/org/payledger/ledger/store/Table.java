@@ -14,7 +14,7 @@ public enum Table {
     MARKS(false),
     /** A transaction's journal position (6 bytes) to what has happened to it since. Mostly recent positions. */
     STATES(false),
-    /** Slot and key hash to facts that wait for their payment. */
+    /** Slot and key hash to facts that a release up to 0.3.0 parked. They move to {@link #NOTICES}. */
     PARKED(false),
     /** Slot and account id of each account that owes. */
     DEBTS(false),
@@ -23,7 +23,11 @@ public enum Table {
     /** Matters for an operator by digest, and lists of the open and the closed ones by time. */
     EXCEPTIONS(false),
     /** Small named values: the shard's own header, rewritten by every log entry, and cluster-wide settings. */
-    REGISTERS(false);
+    REGISTERS(false),
+    /** A payment's journal position to each of its refunds and disputes, its pairs, and its older timeline. */
+    PAYMENT_PARTS(false),
+    /** Each key that has notices waiting for its payment, and each such notice by arrival and by digest. */
+    NOTICES(false);
 
     private final boolean expires;
 

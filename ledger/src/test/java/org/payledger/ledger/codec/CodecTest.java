@@ -44,11 +44,15 @@ import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.Ageing;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.shard.KeyResult;
+import org.payledger.ledger.shard.ParkedNotices;
+import org.payledger.ledger.shard.PaymentPart;
+import org.payledger.ledger.shard.PaymentRows;
 
 final class CodecTest {
     private static final List<Class<?>> STORED = List.of(Transaction.class, Sequel.class, AccountRow.class,
             AccountRow.Span.class, Claim.class, KeyResult.class, Parked.class, Parcel.class, Anomaly.class,
-            Register.class,
+            Register.class, PaymentPart.class, PaymentRows.Pairs.class, PaymentRows.Stretch.class,
+            ParkedNotices.Queue.class,
             Header.Stored.class, Ageing.Stored.class, SlotMap.class, Move.class);
     private static final List<Class<?>> SENT = List.of(Command.class, Query.class, Reply.class);
 

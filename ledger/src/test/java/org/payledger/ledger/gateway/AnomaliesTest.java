@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
 
 final class AnomaliesTest extends LedgerScript {
@@ -47,7 +48,7 @@ final class AnomaliesTest extends LedgerScript {
     @Test
     void areListedOldestFirstWhicheverShardHoldsThem() {
         List<String> subjects = IntStream.range(0, 40).mapToObj(i -> "pay_" + i).toList();
-        subjects.forEach(subject -> world.await(gateway.notifyUnknown(subject, Fact.SUCCEEDED)));
+        subjects.forEach(subject -> world.await(gateway.notifyUnknown(subject, Notice.of(Fact.SUCCEEDED))));
         List<Anomaly.Listed> open = all(cursor -> gateway.anomalies(true, cursor, 7));
         assertThat(open).extracting(listed -> listed.anomaly().subject()).isEqualTo(subjects);
 

@@ -7,11 +7,14 @@ import static org.payledger.ledger.model.Fact.Type.REFUND_SUCCEEDED;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
 
 /** The merchant starts refunds without the processor's id. */
 final class RefundNoticesTest extends LedgerScript {
@@ -43,15 +46,33 @@ final class RefundNoticesTest extends LedgerScript {
     }
 
     @Test
-    void anEarlierNoticeOrAnotherAmountIsAnotherRefund() {
+    void aNoticeThatCameFirstIsTheSameRefundAndAnotherAmountIsNot() {
         notify(paid, REFUND_SUCCEEDED, "earlier", 30);
         refund(30);
-        notify(paid, REFUND_SUCCEEDED, "earlier", 30);
+        assertThat(balance(ann)).isEqualTo(30);
         notify(paid, REFUND_SUCCEEDED, "other", 5);
+        refund(30);
         assertThat(balance(ann)).isEqualTo(65);
-        notify(paid, REFUND_SUCCEEDED, "theirs", 30);
-        refund(35);
+    }
+
+    @Test
+    void aFullRefundMayBeRecordedAfterItsNotice() {
+        notify(paid, REFUND_SUCCEEDED, "theirs", 100);
+        refund(100);
         assertThat(balance(ann)).isEqualTo(100);
+        assertThat(reason(submit(new Order.Refund(paid.id(), "", 100, Metadata.NONE))))
+                .isEqualTo(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
+    }
+
+    @Test
+    void aCallersRefundIsNoEvidenceThatThePaymentSucceeded() {
+        refund(1);
+        sweepAfter(DAY);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        world.await(gateway.notify(paid.id(), Fact.FAILED));
+        assertThat(world.await(gateway.find(paid.id())).orElseThrow().facts().status()).isEqualTo(Facts.Status.FAILED);
+        assertThat(balance(ann)).isEqualTo(100);
+        assertThat(openAnomalies()).isEmpty();
     }
 
     private String refund(long amount) {

@@ -10,6 +10,7 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
@@ -43,7 +44,7 @@ final class Bazaar {
                 for (int i = random.nextInt(1, 4); i > 0; i--) {
                     Fact fact = new Fact(List.of(Fact.Type.REFUND_SUCCEEDED, Fact.Type.DISPUTE_OPENED).get(i % 2),
                             "f" + i, 1 + amount / (1 + i));
-                    cluster.call((gateway, wanted) -> gateway.notify(payment.id(), fact, wanted), _ -> {});
+                    cluster.call((gateway, wanted) -> gateway.notify(payment.id(), Notice.of(fact), wanted), _ -> {});
                 }
             });
             case 2 -> pay(amount, payment -> {

@@ -12,8 +12,10 @@ import java.util.TreeMap;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
@@ -58,10 +60,17 @@ final class Notifications {
     }
 
     void send(TransactionId id, Fact fact) {
-        clients.call(gateway -> gateway.notify(id, fact), delivery -> {
+        clients.call(gateway -> gateway.notify(id, noticeOf(fact), () -> true), delivery -> {
             assertThat(delivery).isEqualTo(Delivery.APPLIED);
             add(byId, id, fact);
         });
+    }
+
+    /** A charge with no total stands for the whole payment, so naming one changes no money. */
+    private static Notice noticeOf(Fact fact) {
+        if (fact.amount() % 5 != 1) return Notice.of(fact);
+        Charge charge = new Charge("", "charge", "USD", 0, 0, 0, true);
+        return fact.type().isRefund() ? new Notice.Refund(charge, fact, "", 0) : new Notice.Dispute(charge, fact, 0, 0);
     }
 
     /** A look-up holds every fact that was acknowledged before it began. */
@@ -78,29 +87,26 @@ final class Notifications {
     void check(Gateway gateway, boolean keysExpire) {
         for (Recorded payment : buyers.payments) {
             List<Fact> facts = new ArrayList<>(byId.getOrDefault(payment.id(), List.of()));
-            List<Cause> causes = new ArrayList<>();
+            List<Fact> requests = new ArrayList<>();
             Map<String, Long> net = new TreeMap<>();
             for (Truth.Step step : truth.steps) {
                 Recorded next = step.recorded();
                 boolean about = next.equals(payment);
                 if (next.cause() instanceof Cause.Refund refund
                         && next.resolve(refund.payment()).equals(payment.id())) {
-                    about = facts.add(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
+                    about = requests.add(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
                 } else if (next.cause() instanceof Cause.Notification notice
                         && next.resolve(notice.payment()).equals(payment.id())) {
                     about = true;
                     // Once keys expire, a fact by key may rightly have reached another payment, or none.
                     if (keysExpire) facts.add(notice.fact());
+                } else if (next.cause() instanceof Cause.Reported reported) {
+                    about |= next.resolve(reported.payment()).equals(payment.id());
                 }
-                if (about) causes.add(next.cause());
                 if (about) step.posted().forEach((account, amount) -> net.merge(account, amount, Long::sum));
             }
             if (!keysExpire) facts.addAll(byKey.getOrDefault(buyers.paymentKeys.get(payment.id()), List.of()));
-            Facts expected = Facts.NONE;
-            for (Fact fact : facts) {
-                expected = expected.join(fact);
-            }
-            expected = withoutStandIns(expected, causes);
+            Facts expected = expected(facts, requests);
             assertThat(world.await(gateway.find(payment.id())).orElseThrow().facts()).as("facts of %s", payment)
                     .isEqualTo(expected);
             PaymentTerms terms = PaymentTerms.of(payment);
@@ -109,24 +115,23 @@ final class Notifications {
         }
     }
 
-    /** Each keyed refund that was never noticed by its own id gives way to one later notice of its amount. */
-    private static Facts withoutStandIns(Facts all, List<Cause> causes) {
-        List<String> noticed = causes.stream().map(cause -> cause instanceof Cause.Notification(_, Fact fact)
-                && fact.type().isRefund() ? fact.id() : "").toList();
-        List<Fact> parts = new ArrayList<>(all.parts());
-        List<Fact> free = new ArrayList<>(
-                parts.stream().filter(part -> part.type().isRefund() && !part.id().startsWith("re_"))
-                        .sorted(Comparator.comparingInt(part -> noticed.indexOf(part.id()))).toList());
-        for (int i = 0; i < causes.size(); i++) {
-            if (!(causes.get(i) instanceof Cause.Refund refund) || noticed.contains(refund.refund())) continue;
-            int requested = i;
-            free.stream().filter(part -> part.amount() == refund.amount() && noticed.indexOf(part.id()) > requested)
-                    .findFirst().ifPresent(standIn -> {
-                        free.remove(standIn);
-                        parts.removeIf(part -> part.id().equals(refund.refund()));
-                    });
+    /**
+     * Only notices decide the status. Each keyed refund that was never noticed by its own id gives way to one notice of
+     * its amount under an id of the processor's, whichever came first.
+     */
+    private static Facts expected(List<Fact> notices, List<Fact> requests) {
+        Facts reported = Facts.NONE;
+        for (Fact notice : notices) {
+            reported = reported.join(notice);
         }
-        return new Facts(all.status(), parts);
+        List<Long> free = new ArrayList<>(reported.parts().stream()
+                .filter(part -> part.type().isRefund() && !part.id().startsWith("re_")).map(Fact::amount).toList());
+        Facts all = reported;
+        for (Fact request : requests.stream().sorted(Comparator.comparing(Fact::id)).toList()) {
+            if (reported.partOf(request) != null || !free.remove(Long.valueOf(request.amount())))
+                all = all.join(request);
+        }
+        return new Facts(reported.status(), all.parts());
     }
 
     private static <K> void add(Map<K, List<Fact>> facts, K key, Fact fact) {

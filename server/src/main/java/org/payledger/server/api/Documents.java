@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Fact;
-import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
+import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.TransactionId;
@@ -64,7 +66,7 @@ final class Documents {
     /** What a keyed request made, as it was at that moment. */
     static void created(JsonGenerator json, Ids ids, Recorded recorded) {
         switch (recorded.cause()) {
-            case Cause.Payment _ -> payment(json, ids, recorded, Facts.NONE);
+            case Cause.Payment _ -> payment(json, ids, recorded, PaymentView.NONE);
             case Cause.Transfer _ -> transfer(json, ids, recorded);
             case Cause.Refund refund -> refund(json, ids, recorded, refund);
             case Cause.Hold terms -> hold(json, ids, recorded.id(), recorded.time(), terms, null);
@@ -74,11 +76,12 @@ final class Documents {
         }
     }
 
-    static void payment(JsonGenerator json, Ids ids, Recorded recorded, Facts facts) {
+    static void payment(JsonGenerator json, Ids ids, Recorded recorded, PaymentView view) {
+        PaymentTotals totals = view.totals();
         PaymentTerms terms = PaymentTerms.of(recorded);
         json.writeStartObject();
         json.writeName(ID).writeString(ids.format(recorded));
-        json.writeName(STATUS).writeString(switch (facts.status()) {
+        json.writeName(STATUS).writeString(switch (totals.status()) {
             case PENDING -> "pending";
             case FAILED -> "failed";
             case SUCCEEDED -> "succeeded";
@@ -90,31 +93,16 @@ final class Documents {
         json.writeName(CURRENCY).writeString(terms.currency());
         metadata(json, metadataOf(recorded.cause()));
         json.writeName(CREATED).writeString(Times.format(recorded.time()));
-        json.writeName(AMOUNT_REFUNDED).writeNumber(terms.amountRefunded(facts));
-        json.writeName(AMOUNT_DISPUTED).writeNumber(terms.amountDisputed(facts));
-        parts(json, REFUNDS, facts, true);
-        parts(json, DISPUTES, facts, false);
+        json.writeName(AMOUNT_REFUNDED).writeNumber(terms.capped(totals.deductions().refunded()));
+        json.writeName(AMOUNT_DISPUTED).writeNumber(terms.capped(totals.deductions().disputed()));
+        FactDocuments.binding(json, terms, view);
+        FactDocuments.lines(json.writeName(REFUNDS), view, true);
+        FactDocuments.lines(json.writeName(DISPUTES), view, false);
         json.writeName(ENTRIES).writeStartArray();
-        for (Leg leg : terms.legs(terms.shares(facts))) {
+        for (Leg leg : terms.legs(terms.shares(totals))) {
             entry(json, leg.account(), leg.amount()).writeEndObject();
         }
         json.writeEndArray().writeEndObject();
-    }
-
-    private static void parts(JsonGenerator json, SerializedString name, Facts facts, boolean refunds) {
-        json.writeName(name).writeStartArray();
-        for (Fact part : facts.parts()) {
-            if (part.type().isRefund() != refunds) continue;
-            json.writeStartObject().writeName(ID).writeString(part.id()).writeName(AMOUNT).writeNumber(part.amount());
-            json.writeName(STATUS).writeString(switch (part.type()) {
-                case PAYMENT_SUCCEEDED, REFUND_SUCCEEDED -> "succeeded";
-                case PAYMENT_FAILED, REFUND_FAILED -> "failed";
-                case DISPUTE_OPENED -> "open";
-                case DISPUTE_LOST -> "lost";
-                case DISPUTE_WON -> "won";
-            }).writeEndObject();
-        }
-        json.writeEndArray();
     }
 
     static void transfer(JsonGenerator json, Ids ids, Recorded recorded) {
@@ -178,9 +166,11 @@ final class Documents {
         Metadata metadata = metadataOf(recorded.cause());
         if (!metadata.labels().isEmpty()) metadata(json, metadata);
         switch (recorded.cause()) {
-            case Cause.Notification notification -> fact(json, notification.fact());
+            case Cause.Notification notification -> FactDocuments.notice(json, Notice.of(notification.fact()));
+            case Cause.Reported reported -> FactDocuments.notice(json, reported.notice());
             case Cause.Refund refund ->
-                fact(json, new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
+                FactDocuments.notice(json,
+                        Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount())));
             case Cause.Hold _ -> json.writeStringProperty("hold", ids.format(recorded));
             case Cause.HoldEnd end ->
                 json.writeStringProperty("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
@@ -220,7 +210,7 @@ final class Documents {
             case Cause.Payment _ -> "payment";
             case Cause.Transfer _ -> "transfer";
             case Cause.Legs _ -> "transaction";
-            case Cause.Notification _ -> "notification";
+            case Cause.Notification _,Cause.Reported _ -> "notification";
             case Cause.Refund _ -> "refund";
             case Cause.Hold _ -> "hold";
             case Cause.HoldEnd _ -> "hold_end";
@@ -238,18 +228,10 @@ final class Documents {
         return switch (recorded.cause()) {
             case Cause.Payment _ -> ids.format(recorded);
             case Cause.Notification notification -> ids.format(Ids.PAYMENT, recorded.resolve(notification.payment()));
+            case Cause.Reported reported -> ids.format(Ids.PAYMENT, recorded.resolve(reported.payment()));
             case Cause.Refund refund -> ids.format(Ids.PAYMENT, recorded.resolve(refund.payment()));
             default -> null;
         };
-    }
-
-    private static void fact(JsonGenerator json, Fact fact) {
-        json.writeObjectPropertyStart("fact").writeStringProperty("type", fact.type().apiName());
-        if (!fact.type().isPayment()) {
-            json.writeStringProperty(fact.type().isRefund() ? "refund" : "dispute", fact.id());
-            json.writeName(AMOUNT).writeNumber(fact.amount());
-        }
-        json.writeEndObject();
     }
 
     /** Leaves the object open. */

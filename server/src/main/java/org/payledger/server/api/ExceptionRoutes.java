@@ -31,7 +31,7 @@ final class ExceptionRoutes {
         };
         Paging paging = Paging.of(query);
         return request.gateway().anomalies(open, paging.cursor(), paging.limit())
-                .thenApply(page -> Paging.response(page, ExceptionRoutes::write));
+                .thenApply(page -> Paging.response(page, (json, listed) -> fields(json, listed).writeEndObject()));
     }
 
     private static CompletableFuture<Response> close(Request request) {
@@ -39,10 +39,15 @@ final class ExceptionRoutes {
         return request.gateway().closeAnomaly(request.parameter(), note)
                 .thenApply(found -> found
                         .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))
-                .thenApply(closed -> Response.json(200, json -> write(json, closed)));
+                .thenApply(closed -> Response.json(200, json -> {
+                    // The same note again is a retry, and loses nothing.
+                    fields(json, closed).writeBooleanProperty("already_closed", !note.equals(closed.anomaly().note()));
+                    json.writeEndObject();
+                }));
     }
 
-    private static void write(JsonGenerator json, Anomaly.Listed listed) {
+    /** Leaves the object open. */
+    private static JsonGenerator fields(JsonGenerator json, Anomaly.Listed listed) {
         Anomaly anomaly = listed.anomaly();
         json.writeStartObject();
         json.writeStringProperty("id", listed.id());
@@ -52,6 +57,6 @@ final class ExceptionRoutes {
         json.writeStringProperty("created", Times.format(anomaly.created()));
         json.writeStringProperty("status", anomaly.note() == null ? "open" : "closed");
         if (anomaly.note() != null) json.writeStringProperty("note", anomaly.note());
-        json.writeEndObject();
+        return json;
     }
 }

@@ -10,15 +10,16 @@ import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.http.Fields;
 
 /**
- * A fact and the payment that it is about.
+ * A notice and the payment that it is about.
  *
  * @param payment the payment's idempotency key if {@code byKey}, or else its id
  */
-public record Notification(String payment, boolean byKey, Fact fact) {
+public record Notification(String payment, boolean byKey, Notice notice) {
     private static final Map<String, Fact.Type> TYPES = Arrays.stream(Fact.Type.values())
             .collect(Collectors.toUnmodifiableMap(Fact.Type::apiName, Function.identity()));
     private static final String TYPE_RULE = Arrays.stream(Fact.Type.values()).map(Fact.Type::apiName)
@@ -26,12 +27,13 @@ public record Notification(String payment, boolean byKey, Fact fact) {
 
     /** Reads the API's form. The event's id is checked and then ignored, since repeating a fact changes nothing. */
     public static Notification read(Fields body) {
-        body.only("id", "type", "payment", "payment_key", "refund", "dispute", "amount");
+        body.only("id", "type", "payment", "payment_key", "refund", "dispute", "amount", "timestamp");
         Syntax.key(body, "id");
-        Fact fact = fact(body);
+        Notice notice = new Notice.Plain(fact(body),
+                body.has("timestamp") ? Times.parse(body.string("timestamp"), "timestamp") : 0);
         boolean byKey = body.has("payment_key");
         if (body.has("payment") == byKey) throw body.invalid("payment", "or 'payment_key' is required, and not both");
-        return new Notification(Syntax.key(body, byKey ? "payment_key" : "payment"), byKey, fact);
+        return new Notification(Syntax.key(body, byKey ? "payment_key" : "payment"), byKey, notice);
     }
 
     /** Call it on the gateway's thread. */
@@ -41,9 +43,9 @@ public record Notification(String payment, boolean byKey, Fact fact) {
 
     /** @param wanted whether the sender still waits */
     CompletableFuture<Delivery> deliver(Gateway gateway, BooleanSupplier wanted) {
-        if (byKey) return gateway.notifyByKey(payment, fact, wanted);
+        if (byKey) return gateway.notifyByKey(payment, notice, wanted);
         TransactionId id = gateway.ids().parse(Ids.PAYMENT, payment);
-        return id == null ? gateway.notifyUnknown(payment, fact) : gateway.notify(id, fact, wanted);
+        return id == null ? gateway.notifyUnknown(payment, notice) : gateway.notify(id, notice, wanted);
     }
 
     private static Fact fact(Fields body) {

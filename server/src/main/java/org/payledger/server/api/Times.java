@@ -38,10 +38,14 @@ public final class Times {
     /** A time in a query, rounded down. One before 1970 is read as 1970, when every ledger was empty. */
     static @Nullable Long parse(Query query, String name) {
         String text = query.get(name);
-        if (text == null) return null;
+        // An offset's plus sign arrives as a space unless the caller escaped it.
+        return text == null ? null : parse(text.replace(' ', '+'), name);
+    }
+
+    /** The time in a parameter or field of this name. */
+    static long parse(String text, String name) {
         try {
-            // An offset's plus sign arrives as a space unless the caller escaped it.
-            OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', '+'));
+            OffsetDateTime time = OffsetDateTime.parse(text);
             if (time.getYear() > LAST_YEAR) throw Problem.invalid(Problem.quote(name) + " is in the future");
             return time.toEpochSecond() < 0
                     ? 0

@@ -66,7 +66,7 @@ final class TransactionRoutes {
 
     private static Response payment(Request request, Tracked payment) {
         return Response.json(200,
-                json -> Documents.payment(json, request.gateway().ids(), payment.recorded(), payment.facts()));
+                json -> Documents.payment(json, request.gateway().ids(), payment.recorded(), payment.view()));
     }
 
     private static Response hold(Request request, Tracked hold) {
@@ -101,7 +101,7 @@ final class TransactionRoutes {
                 .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(account)))
                 .thenApply(page -> inRole(page, account, merchant != null))
                 .thenApply(page -> Paging.response(page,
-                        (json, payment) -> Documents.payment(json, ids, payment.recorded(), payment.facts())));
+                        (json, payment) -> Documents.payment(json, ids, payment.recorded(), payment.view())));
     }
 
     /** An account has one role in all its payments. Those by a customer must not pass for payments to it. */

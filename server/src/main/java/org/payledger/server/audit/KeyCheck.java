@@ -72,7 +72,8 @@ final class KeyCheck {
         boolean needsKey = switch (recorded.cause()) {
             case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _ -> true;
             case Cause.HoldEnd end -> !end.expired();
-            case Cause.Opening _,Cause.Notification _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ -> false;
+            case Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
+                false;
         };
         if (!needsKey || recorded.time() <= retainedAfter) return;
         unclaimed.computeIfAbsent(recorded.position() >> PAGE_BITS, _ -> new BitSet()).set(bit(recorded.position()));

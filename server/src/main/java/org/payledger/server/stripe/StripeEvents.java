@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
 import org.payledger.server.api.Syntax;
 import org.payledger.server.healing.Remote;
@@ -107,7 +108,7 @@ final class StripeEvents {
             throw Problem
                     .invalid("metadata." + (byKey ? KEY : PAYMENT) + " must be 1 to 255 printable ASCII characters");
         }
-        return new Notification(name, byKey, meaning.stated()).deliver(gateway)
+        return new Notification(name, byKey, Notice.of(meaning.stated())).deliver(gateway)
                 .thenApply(delivery -> switch (delivery) {
                     case APPLIED -> Result.APPLIED;
                     case PARKED -> Result.PARKED;

@@ -1,0 +1,191 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.ParkedPage;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Referral;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * Carries a processor's notices, and the matters that they raise, to the shard that decides about them. Whatever passes
+ * from shard to shard is copied before it is forgotten, so a gateway may die at any step.
+ */
+final class Notices {
+    private static final byte[] START = new byte[0];
+    private static final int MAX_SUBJECT_CHARACTERS = 255;
+    private static final int MAX_DETAIL_CHARACTERS = 2000;
+
+    private final Calls calls;
+    private final Errands errands;
+    private final LostIds lostIds;
+    private final MessageDigest sha256 = Hashes.sha256();
+
+    Notices(Calls calls, Errands errands, LostIds lostIds) {
+        this.calls = calls;
+        this.errands = errands;
+        this.lostIds = lostIds;
+    }
+
+    CompletableFuture<Delivery> deliver(TransactionId payment, Notice notice, BooleanSupplier wanted) {
+        CompletableFuture<Reply> first = lostIds.isReachable(payment)
+                ? send(payment, notice, wanted)
+                : completedFuture(new Reply.Lost());
+        return first.thenCompose(reply -> reply instanceof Reply.Lost
+                ? lostIds.replacement(payment).thenCompose(replacement -> send(replacement, notice, wanted))
+                : completedFuture(reply)).thenApply(Notices::delivery);
+    }
+
+    CompletableFuture<Delivery> deliverByKey(String key, Notice notice, BooleanSupplier wanted) {
+        int slot = KeyHash.of(sha256, key).slot();
+        return calls.atOwner(slot, shard -> calls.start(shard, new Command.DeliverByKey(key, 0, notice, List.of())))
+                .thenCompose(reply -> reply instanceof Reply.Claimed claim
+                        ? errands.run(aids -> calls.write(claim.shard(),
+                                new Command.DeliverByKey(key, claim.time(), notice, aids)), wanted)
+                        : completedFuture(reply))
+                .thenCompose(this::refer).thenApply(Notices::delivery);
+    }
+
+    CompletableFuture<Reply> flag(Anomaly.Kind kind, String subject, String detail) {
+        Command.Flag flag = flagOf(kind, subject, detail);
+        return calls.start(calls.shardOf(SlotMap.slotOf(flag.subject())), flag).thenCompose(this::refer);
+    }
+
+    CompletableFuture<Reply> withdraw(Anomaly.Kind kind, String subject, String detail) {
+        Command.Flag flag = flagOf(kind, subject, detail);
+        return calls.atOwner(SlotMap.slotOf(flag.subject()), shard -> calls.write(shard, new Command.Withdraw(flag)));
+    }
+
+    /** Lists the matters that a reply refers to other shards. Any other reply passes through. */
+    CompletableFuture<Reply> refer(Reply reply) {
+        if (!(reply instanceof Reply.Referred(int from, List<Referral> referrals))) return completedFuture(reply);
+        return Futures.all(referrals, referral -> calls.write(referral.shard(), new Command.Refer(referral))
+                .thenCompose(_ -> calls.write(from, new Command.ForgetReferral(referral))))
+                .thenApply(_ -> Reply.ABSENT);
+    }
+
+    /** Before a claimed key is executed: moves its notices from its owner to the shard that executes it. */
+    CompletableFuture<Boolean> handOver(KeyHash key, Reply.Claimed claim) {
+        return new Transfer(key, cursor -> calls.atOwner(key.slot(),
+                shard -> calls.read(shard, new Query.ParkedNotices(key, true, cursor))), toExecutor(claim)).run();
+    }
+
+    /** Moves a key's notices from a shard that holds them to the one that executes it. */
+    CompletableFuture<Boolean> handOver(int holder, KeyHash key, Reply.Claimed claim) {
+        return new Transfer(key, from(holder, key), toExecutor(claim)).run();
+    }
+
+    /** Has a shard apply or list a key's notices, or passes them on to the shard that should. */
+    CompletableFuture<Boolean> review(int shard, String text) {
+        KeyHash key = KeyHash.of(sha256, text);
+        return Futures.loop(true, _ -> review(shard, text, null)
+                .thenCompose(reply -> reply instanceof Reply.Unsure ? reviewByClaim(shard, key, text) : completedFuture(reply))
+                .thenCompose(reply -> switch (reply) {
+                    case Reply.More _ -> completedFuture(true);
+                    case Reply.Claimed claim -> handOver(shard, key, claim).thenApply(_ -> false);
+                    case Reply.Moved _ -> new Transfer(key, from(shard, key),
+                            page -> calls.atOwner(key.slot(), owner -> calls.write(owner, new Command.Park(page, 0))))
+                            .run().thenApply(_ -> false);
+                    default -> completedFuture(false);
+                }).thenApply(more -> more ? Optional.of(true) : Optional.empty()));
+    }
+
+    private CompletableFuture<Reply> reviewByClaim(int shard, KeyHash key, String text) {
+        return calls.atOwner(key.slot(), owner -> calls.read(owner, new Query.ClaimOf(key.prefix())))
+                .thenCompose(reply -> {
+                    if (!(reply instanceof Reply.KeyClaim(KeyHash found, Claim claim) && found.equals(key))) {
+                        return review(shard, text, 0L);
+                    }
+                    return claim.shard() == shard
+                            ? review(shard, text, claim.time())
+                            : completedFuture(new Reply.Claimed(claim.shard(), claim.time(), true));
+                });
+    }
+
+    private CompletableFuture<Reply> review(int shard, String key, @Nullable Long claimTime) {
+        return errands.run(aids -> calls.write(shard, new Command.ReviewParked(key, claimTime, aids)));
+    }
+
+    private Function<byte[], CompletableFuture<Reply>> from(int holder, KeyHash key) {
+        return cursor -> calls.read(holder, new Query.ParkedNotices(key, false, cursor));
+    }
+
+    private CompletableFuture<Reply> send(TransactionId payment, Notice notice, BooleanSupplier wanted) {
+        return errands.run(aids -> {
+            Command command = new Command.Deliver(payment, notice, aids);
+            return aids.isEmpty() ? calls.start(payment.shard(), command) : calls.write(payment.shard(), command);
+        }, wanted);
+    }
+
+    private Function<ParkedPage, CompletableFuture<Reply>> toExecutor(Reply.Claimed claim) {
+        return page -> calls.write(claim.shard(), new Command.Park(page, claim.time()));
+    }
+
+    private static Command.Flag flagOf(Anomaly.Kind kind, String subject, String detail) {
+        return new Command.Flag(kind, shorten(subject, MAX_SUBJECT_CHARACTERS), shorten(detail, MAX_DETAIL_CHARACTERS));
+    }
+
+    private static String shorten(String text, int characters) {
+        return text.codePointCount(0, text.length()) <= characters
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, characters));
+    }
+
+    private static Delivery delivery(Reply reply) {
+        return switch (reply) {
+            case Reply.Ok _ -> Delivery.APPLIED;
+            case Reply.Contradicted _ -> Delivery.CONTRADICTED;
+            case Reply.Kept _ -> Delivery.PARKED;
+            case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
+            default -> throw KeyedRequests.expiring();
+        };
+    }
+
+    /** Copies one key's notices page by page, and then lets their holder forget them. */
+    private final class Transfer {
+        private final KeyHash key;
+        private final Function<byte[], CompletableFuture<Reply>> read;
+        private final Function<ParkedPage, CompletableFuture<Reply>> write;
+        private Reply.@Nullable Notices first;
+
+        Transfer(KeyHash key, Function<byte[], CompletableFuture<Reply>> read,
+                Function<ParkedPage, CompletableFuture<Reply>> write) {
+            this.key = key;
+            this.read = read;
+            this.write = write;
+        }
+
+        CompletableFuture<Boolean> run() {
+            return Futures.loop(START, cursor -> read.apply(cursor).thenCompose(reply -> copy(cursor, reply)));
+        }
+
+        private CompletableFuture<Optional<byte[]>> copy(byte[] cursor, Reply reply) {
+            if (!(reply instanceof Reply.Notices page)) return completedFuture(Optional.empty());
+            if (first == null || cursor.length == 0) first = page;
+            if (page.shard() != first.shard() || page.touched() != first.touched()) {
+                throw new Unavailable("the key's notifications are moving between shards", false);
+            }
+            return write.apply(page.page()).thenApply(_ -> {
+                if (page.cursor().length > 0) return Optional.of(page.cursor());
+                // Only tidying: if this is lost, the janitor copies the notices again.
+                calls.write(page.shard(), new Command.ForgetParked(key, page.touched()));
+                return Optional.empty();
+            });
+        }
+    }
+}

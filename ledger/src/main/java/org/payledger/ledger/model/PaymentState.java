@@ -1,0 +1,31 @@
+package org.payledger.ledger.model;
+
+import java.util.List;
+
+/**
+ * The running totals of a payment's facts. Its size does not depend on how many refunds and disputes there are.
+ *
+ * @param confirmed whether a notice with no charge has reported a success, a refund or a dispute
+ * @param failed whether a notice with no charge has reported a failure
+ * @param deductions what counts while no charge is bound
+ * @param attempts in order of arrival, which a refund or dispute names its charge by
+ * @param parts how many refunds and disputes are stored
+ * @param requests how many refunds callers have asked for
+ */
+public record PaymentState(boolean confirmed, boolean failed, Deductions deductions, List<Attempt> attempts, int parts,
+        int requests, int disputes) {
+    public static final PaymentState NONE = new PaymentState(false, false, Deductions.NONE, List.of(), 0, 0, 0);
+    public static final PaymentState FAILED = new PaymentState(false, true, Deductions.NONE, List.of(), 0, 0, 0);
+    public static final PaymentState CONFIRMED = new PaymentState(true, false, Deductions.NONE, List.of(), 0, 0, 0);
+
+    /**
+     * A charge that names the payment, and what has been reported of it.
+     *
+     * @param deductions what counts while this charge is bound, so that binding another needs no recount
+     */
+    public record Attempt(Charge charge, boolean processing, boolean collected, boolean failed, Deductions deductions) {
+        public Attempt with(Deductions next) {
+            return new Attempt(charge, processing, collected, failed, next);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.PaymentState;
+import org.payledger.ledger.model.PaymentState.Attempt;
+import org.payledger.ledger.model.PaymentTotals;
+
+/** Which charge a payment is bound to, and so its totals and what is odd about it. All follow from its state alone. */
+final class Binding {
+    /** Stands where the index of an attempt would, for whatever names no charge. */
+    static final int NO_CHARGE = -1;
+
+    /** The index of the attempt that is bound, or {@link #NO_CHARGE}. */
+    final int bound;
+
+    private final PaymentState state;
+    private final List<Attempt> attempts;
+    private final long amount;
+    /** The one untrusted account that is heard, if any. */
+    private final @Nullable String guest;
+
+    Binding(PaymentState state, long amount) {
+        this.state = state;
+        this.amount = amount;
+        attempts = state.attempts();
+        guest = attempts.isEmpty() ? null : guest();
+        bound = attempts.isEmpty() ? NO_CHARGE : choose();
+    }
+
+    /** Whether what was reported of one attempt counts while another is bound. */
+    static boolean counts(List<Attempt> attempts, int attempt, int bound) {
+        if (attempt == NO_CHARGE || attempt == bound) return true;
+        Charge charge = attempts.get(attempt).charge();
+        return bound != NO_CHARGE && charge.id().isEmpty()
+                && charge.account().equals(attempts.get(bound).charge().account());
+    }
+
+    boolean counts(int attempt) {
+        return counts(attempts, attempt, bound);
+    }
+
+    @Nullable
+    Charge charge() {
+        return bound == NO_CHARGE ? null : attempts.get(bound).charge();
+    }
+
+    Facts.Status status() {
+        if (state.confirmed() || bound != NO_CHARGE) return Facts.Status.SUCCEEDED;
+        return state.failed() || chargeFailed() ? Facts.Status.FAILED : Facts.Status.PENDING;
+    }
+
+    /** Whether the payment waits for a slow charge. */
+    boolean processing() {
+        return status() == Facts.Status.PENDING
+                && attempts.stream().anyMatch(attempt -> attempt.processing() && isHeard(attempt));
+    }
+
+    PaymentTotals totals() {
+        long captured = captured();
+        return new PaymentTotals(status(), state.confirmed() || captured == 0 ? 0 : Math.max(0, amount - captured),
+                bound == NO_CHARGE ? state.deductions() : attempts.get(bound).deductions());
+    }
+
+    /** How far refunds and disputes go beyond what was collected. It is negative while there is room. */
+    Exact excess() {
+        PaymentTotals totals = totals();
+        return totals.deductions().total().subtract(Exact.valueOf(amount - totals.uncaptured()));
+    }
+
+    /** Each text holds what an operator would judge by, so that a matter which has changed is a new one. */
+    List<Matter> matters() {
+        List<Matter> matters = new ArrayList<>();
+        PaymentTotals totals = totals();
+        boolean alsoFailed = state.failed() || (bound == NO_CHARGE ? chargeFailed() : attempts.get(bound).failed());
+        if (totals.status() == Facts.Status.SUCCEEDED && alsoFailed) matters.add(Matter.FAILED_AND_SUCCEEDED);
+        Exact excess = excess();
+        if (excess.signum() > 0 && totals.status() != Facts.Status.FAILED) {
+            Deductions sums = totals.deductions();
+            matters.add(new Matter(Anomaly.Kind.EXCESS, "refunds and disputes exceed the payment by " + excess + ": "
+                    + sums.refunded() + " refunded, " + sums.lost() + " lost and " + sums.open() + " open, after "
+                    + state.disputes() + (state.disputes() == 1 ? " dispute" : " disputes")));
+        }
+        for (int attempt = 0; attempt < attempts.size(); attempt++) {
+            Matter matter = matterOf(attempt);
+            if (matter != null) matters.add(matter);
+        }
+        return matters;
+    }
+
+    /** Why the ledger does not follow an attempt as it was reported, or null if it does. */
+    @Nullable
+    Matter matterOf(int index) {
+        Attempt attempt = attempts.get(index);
+        Charge charge = attempt.charge();
+        if (index == bound) {
+            long captured = captured();
+            boolean agrees = captured == 0 || captured == amount || (captured < amount && !state.confirmed());
+            return agrees
+                    ? null
+                    : new Matter(Anomaly.Kind.CONTRADICTION,
+                            charge.describe() + " collected " + captured + ", but the payment is for " + amount);
+        }
+        if (counts(index)) return null;
+        if (attempt.collected() && !hasEnded(attempt)) {
+            if (isSuperseded(attempt)) return null;
+            Exact disputed = attempt.deductions().disputed().subtract(state.deductions().disputed());
+            String collected = charge.describe() + " collected "
+                    + (charge.captured() == 0 ? "money" : charge.captured())
+                    + (disputed.signum() > 0 ? ", with " + disputed + " disputed" : "");
+            return isHeard(attempt)
+                    ? new Matter(Anomaly.Kind.SECOND_CHARGE, collected + ", but the payment has another charge")
+                    : new Matter(Anomaly.Kind.UNMATCHED, collected + ", but is not known to be this payment's");
+        }
+        return attempt.failed() && !failsPayment(attempt)
+                ? new Matter(Anomaly.Kind.UNMATCHED,
+                        charge.describe() + " failed, but is not known to be this payment's")
+                : null;
+    }
+
+    /**
+     * A processor's times are whole seconds, so a charge and its duplicate may tie. Then the one with more left is the
+     * sale, since the other has been given back.
+     */
+    private int choose() {
+        Comparator<Attempt> order = Comparator.comparing((Attempt attempt) -> attempt.charge().captured() == 0)
+                .thenComparing(attempt -> attempt.charge().created() == 0)
+                .thenComparingLong(attempt -> attempt.charge().created())
+                .thenComparing(attempt -> attempt.deductions().total()
+                        .subtract(Exact.valueOf(attempt.charge().captured())))
+                .thenComparing(attempt -> attempt.charge().account()).thenComparing(attempt -> attempt.charge().id());
+        return IntStream.range(0, attempts.size()).boxed().filter(index -> isCandidate(attempts.get(index)))
+                .min(Comparator.comparing(attempts::get, order)).orElse(NO_CHARGE);
+    }
+
+    private boolean isCandidate(Attempt attempt) {
+        return attempt.collected() && !hasEnded(attempt) && isHeard(attempt) && !isSuperseded(attempt);
+    }
+
+    /** A failure that names no charge may be of another attempt, so it takes back nothing that was collected. */
+    private static boolean hasEnded(Attempt attempt) {
+        return attempt.failed() && !attempt.charge().id().isEmpty();
+    }
+
+    /** Whether an attempt with no id is only another account of one that has an id. */
+    private boolean isSuperseded(Attempt attempt) {
+        Charge charge = attempt.charge();
+        return charge.id().isEmpty() && attempts.stream().anyMatch(other -> other.collected()
+                && !other.charge().id().isEmpty() && other.charge().account().equals(charge.account()));
+    }
+
+    /** The largest total that was reported of the bound charge, or 0 if none was. */
+    private long captured() {
+        long captured = 0;
+        for (int attempt = 0; attempt < attempts.size(); attempt++) {
+            if (counts(attempt)) captured = Math.max(captured, attempts.get(attempt).charge().captured());
+        }
+        return captured;
+    }
+
+    private boolean chargeFailed() {
+        return attempts.stream().anyMatch(attempt -> attempt.failed() && failsPayment(attempt));
+    }
+
+    private boolean failsPayment(Attempt attempt) {
+        return isTrusted(attempt) || (attempt.collected() && isHeard(attempt));
+    }
+
+    private boolean isHeard(Attempt attempt) {
+        return isTrusted(attempt) || (attempt.charge().account().equals(guest) && isForThisAmount(attempt));
+    }
+
+    private boolean isTrusted(Attempt attempt) {
+        return attempt.charge().trusted() || attempts.stream().map(Attempt::charge)
+                .anyMatch(other -> other.trusted() && other.account().equals(attempt.charge().account()));
+    }
+
+    /**
+     * While nobody trusted has spoken, the first account to collect this very amount is believed. This alone depends on
+     * the order of arrival: by the processor's times, any account with an older charge could take the payment over.
+     */
+    private @Nullable String guest() {
+        if (state.confirmed() || state.failed() || attempts.stream().anyMatch(attempt -> attempt.charge().trusted())) {
+            return null;
+        }
+        return attempts.stream().filter(this::isForThisAmount)
+                .min(Comparator.comparing(attempt -> !attempt.collected()))
+                .map(attempt -> attempt.charge().account()).orElse(null);
+    }
+
+    private boolean isForThisAmount(Attempt attempt) {
+        return attempt.charge().amount() == amount || attempt.charge().captured() == amount;
+    }
+}

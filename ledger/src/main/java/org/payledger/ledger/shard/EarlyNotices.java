@@ -1,0 +1,263 @@
+package org.payledger.ledger.shard;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.ParkedPage;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.ParkedNotices.Queue;
+
+/**
+ * Notices that name a key with no payment yet. One shard alone decides whether such a notice is applied or listed as
+ * unmatched: the key's owner while there is no claim, and from then on the shard that the claim names. Any other shard
+ * that holds one only passes it on, and forgets it once the copy is durable.
+ */
+final class EarlyNotices {
+    /** Notices that were parked more recently are most likely about to be taken by their payment. */
+    private static final long SETTLE_MICROS = 2_000_000;
+    /** A payment applies them all in one step, which must stay short. */
+    private static final int MAX_PER_KEY = Payments.MAX_PARTS;
+
+    @FunctionalInterface
+    interface Execution {
+        /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
+        Reply run(boolean disputed);
+    }
+
+    /** What should become of a key's notices now. */
+    private sealed interface Verdict {
+        record Wait() implements Verdict {}
+
+        record Apply(Recorded payment) implements Verdict {}
+
+        record Unmatched() implements Verdict {}
+
+        /** @param where a claim, the key's owner, or that the owner must be asked */
+        record PassOn(Reply where) implements Verdict {}
+    }
+
+    private final LedgerRules rules;
+    private final Header header;
+    private final Territory territory;
+    private final Journal journal;
+    private final Keys keys;
+    private final ParkedNotices parked;
+    private final OldParkedFacts old;
+    private final Payments payments;
+    private final Anomalies anomalies;
+    private final LostClaims lost;
+    private final MessageDigest sha256 = Hashes.sha256();
+
+    EarlyNotices(LedgerRules rules, Header header, Territory territory, Journal journal, Keys keys,
+            ParkedNotices parked, OldParkedFacts old, Payments payments, Anomalies anomalies, LostClaims lost) {
+        this.rules = rules;
+        this.header = header;
+        this.territory = territory;
+        this.journal = journal;
+        this.keys = keys;
+        this.parked = parked;
+        this.old = old;
+        this.payments = payments;
+        this.anomalies = anomalies;
+        this.lost = lost;
+    }
+
+    boolean hasAny(KeyHash key) {
+        return header.follows(RuleVersion.V0_4) && parked.open(key) != null;
+    }
+
+    /** Runs an order, and applies to the payment that it makes whatever waited for it. */
+    Reply around(Command.Execute command, Execution order) {
+        KeyHash key = command.key();
+        if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
+        Queue queue = parked.open(key);
+        Reply reply = order.run(queue != null && queue.disputed());
+        Recorded payment = queue == null ? null : paymentOf(reply);
+        if (payment != null) parked.drain(key, notices -> applyAll(payment, notices, command.aids()));
+        return reply;
+    }
+
+    /** Keeps a notice that has just arrived, on the shard that decides about it. */
+    Reply park(KeyHash key, Command.DeliverByKey command) {
+        Queue queue = parked.open(key);
+        if (queue != null && queue.next() >= MAX_PER_KEY && !parked.has(key, command.notice())) {
+            return anomalies.unmatched(key.slot(), command.key(), command.notice());
+        }
+        parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())), command.claimTime());
+        return new Reply.Kept();
+    }
+
+    /** Takes over some of what an earlier release parked. */
+    void tick() {
+        if (header.follows(RuleVersion.V0_4) && header.parkedKeys > 0) parked.inherit();
+    }
+
+    /** The keys on a page that need {@link #review}. */
+    Reply due(byte[] cursor) {
+        Rows.Page<Queue> page = parked.keys(cursor, 0, SlotMap.SLOTS);
+        List<String> due = new ArrayList<>();
+        for (Rows.Row<Queue> row : page.rows()) {
+            Queue queue = row.value();
+            if (header.clock - queue.since() >= SETTLE_MICROS
+                    && !(verdict(ParkedNotices.keyOf(row.key()), queue, null) instanceof Verdict.Wait)) {
+                due.add(queue.key());
+            }
+        }
+        return new Reply.Names(due, page.next());
+    }
+
+    /** Deals with a page of a key's notices, or says where they belong. It replies {@link Reply.More} if some are left. */
+    Reply review(Command.ReviewParked command) {
+        KeyHash key = KeyHash.of(sha256, command.key());
+        Queue queue = parked.open(key);
+        if (queue == null) return Reply.OK;
+        Reply[] left = {new Reply.More(RowKeys.FIRST)};
+        return switch (verdict(key, queue, command.claimTime())) {
+            case Verdict.Wait _ -> Reply.OK;
+            case Verdict.PassOn(Reply where) -> where;
+            case Verdict.Apply(Recorded payment) -> parked.removePage(key, notice -> {
+                Reply reply = payments.apply(journal.track(payment), notice, command.aids());
+                if (!Payments.isDone(reply)) left[0] = reply;
+                return Payments.isDone(reply);
+            }) ? Reply.OK : left[0];
+            case Verdict.Unmatched _ -> parked.removePage(key, notice -> {
+                anomalies.unmatched(key.slot(), queue.key(), notice);
+                return true;
+            }) ? Reply.OK : left[0];
+        };
+    }
+
+    Reply read(Query.ParkedNotices query) {
+        KeyHash key = query.key();
+        if (query.asOwner() && !territory.owns(key.slot())) return territory.moved(key.slot());
+        Queue queue = parked.get(key);
+        if (queue == null) return Reply.ABSENT;
+        Rows.Page<Notice> page = parked.page(key, query.cursor());
+        return new Reply.Notices(territory.shard, queue.touched(),
+                new ParkedPage(queue.key(), queue.since(), page.map(Rows.Row::value)), page.next());
+    }
+
+    /** Takes a copy of notices from another shard: as the one that a claim names, or with no claim as the owner. */
+    Reply receive(Command.Park command) {
+        KeyHash key = KeyHash.of(sha256, command.page().key());
+        if (command.claimTime() == 0 && !territory.owns(key.slot())) return territory.moved(key.slot());
+        parked.open(key);
+        parked.add(key, command.page(), command.claimTime());
+        return Reply.OK;
+    }
+
+    /** Anything that came after the copy was read, even a copy coming back, keeps the notices here. */
+    Reply forget(Command.ForgetParked command) {
+        Queue queue = parked.open(command.key());
+        if (queue != null && queue.touched() == command.touched()) parked.drain(command.key(), _ -> {});
+        return Reply.OK;
+    }
+
+    /** Gives up the notices of slots that are leaving, except under the keys that this shard executes. */
+    void pack(Move move, BiConsumer<byte[], Parcel> packer) {
+        if (!header.follows(RuleVersion.V0_4)) {
+            old.copy(move, packer);
+            return;
+        }
+        boolean more = header.parkedKeys > 0;
+        while (more)
+            more = parked.inherit();
+        byte[] cursor = RowKeys.FIRST;
+        do {
+            Rows.Page<Queue> page = parked.keys(cursor, move.from(), move.to());
+            page.rows().forEach(row -> pack(ParkedNotices.keyOf(row.key()), row.value(), packer));
+            cursor = page.next();
+        } while (cursor.length > 0);
+    }
+
+    void unpack(KeyHash key, Parked packed) {
+        if (header.follows(RuleVersion.V0_4)) {
+            unpack(key, ParkedNotices.pageOf(packed));
+        } else {
+            old.park(RowKeys.key(key), packed);
+        }
+    }
+
+    void unpack(KeyHash key, ParkedPage page) {
+        parked.open(key);
+        parked.add(key, page, 0);
+    }
+
+    private Reply aroundAsBefore(Command.Execute command, Execution order) {
+        byte[] row = RowKeys.key(command.key());
+        List<Fact> facts = OldParkedFacts.union(command.early(), old.parked(row));
+        Reply reply = order.run(facts.stream().anyMatch(fact -> fact.type().isDispute()));
+        Recorded payment = facts.isEmpty() ? null : paymentOf(reply);
+        if (payment != null) {
+            applyAll(payment, facts.stream().map(Notice::of).toList(), command.aids());
+            old.unpark(row, facts, false);
+        }
+        return reply;
+    }
+
+    /** A new payment's own credits pay for the notices that came before it. */
+    private void applyAll(Recorded payment, List<Notice> notices, List<Aid> aids) {
+        for (Notice notice : notices) {
+            Reply applied = payments.apply(journal.track(payment), notice, aids);
+            Checks.invariant(Payments.isDone(applied), "a new payment can take any notice", applied);
+        }
+    }
+
+    private static @Nullable Recorded paymentOf(Reply reply) {
+        return reply instanceof Reply.Posted(Recorded made, _) && made.cause() instanceof Cause.Payment ? made : null;
+    }
+
+    private void pack(KeyHash key, Queue queue, BiConsumer<byte[], Parcel> packer) {
+        Claim claim = keys.claim(RowKeys.key(key));
+        if (claim != null && claim.shard() == territory.shard) {
+            parked.add(key, new ParkedPage(queue.key(), queue.since(), List.of()), claim.time());
+            return;
+        }
+        int[] pages = {0};
+        parked.drain(key, notices -> packer.accept(RowKeys.concat(RowKeys.key(key), RowKeys.position(pages[0]++)),
+                new Parcel.OfNotices(key, new ParkedPage(queue.key(), queue.since(), notices))));
+    }
+
+    private Verdict verdict(KeyHash key, Queue queue, @Nullable Long confirmed) {
+        long claimTime = Math.max(queue.claimTime(), confirmed == null ? 0 : confirmed);
+        boolean owner = territory.owns(key.slot());
+        if (owner) {
+            Claim claim = keys.claim(RowKeys.key(key));
+            if (claim == null && lost.inDoubt()) return new Verdict.Wait();
+            if (claim != null && claim.shard() != territory.shard) {
+                return new Verdict.PassOn(new Reply.Claimed(claim.shard(), claim.time(), true));
+            }
+            claimTime = claim == null ? 0 : claim.time();
+        } else if (claimTime == 0) {
+            return new Verdict.PassOn(territory.moved(key.slot()));
+        }
+        KeyResult result = claimTime == 0 || keys.forgotten(claimTime) ? null : keys.result(key, claimTime);
+        if (result == null) {
+            if (!owner && confirmed == null) return new Verdict.PassOn(new Reply.Unsure());
+            long waited = header.ageing.leastSince(Math.max(queue.since(), claimTime), header.clock);
+            return waited > rules.windowMicros() ? new Verdict.Unmatched() : new Verdict.Wait();
+        }
+        Recorded made = result instanceof KeyResult.Refused ? null : journal.read(result.position());
+        return made != null && made.cause() instanceof Cause.Payment
+                ? new Verdict.Apply(made)
+                : new Verdict.Unmatched();
+    }
+}

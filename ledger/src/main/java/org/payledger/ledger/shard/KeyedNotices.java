@@ -1,0 +1,56 @@
+package org.payledger.ledger.shard;
+
+import java.security.MessageDigest;
+import java.util.List;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Parked;
+import org.payledger.ledger.protocol.Reply;
+
+/** Finds the payment of a notice that names its key. */
+final class KeyedNotices {
+    private final Header header;
+    private final KeyedOrders keyed;
+    private final Payments payments;
+    private final EarlyNotices early;
+    private final Anomalies anomalies;
+    private final OldParkedFacts oldParked;
+    private final MessageDigest sha256 = Hashes.sha256();
+
+    KeyedNotices(Header header, KeyedOrders keyed, Payments payments, EarlyNotices early, Anomalies anomalies,
+            OldParkedFacts oldParked) {
+        this.header = header;
+        this.keyed = keyed;
+        this.payments = payments;
+        this.early = early;
+        this.anomalies = anomalies;
+        this.oldParked = oldParked;
+    }
+
+    Reply deliver(Command.DeliverByKey command) {
+        KeyHash key = KeyHash.of(sha256, command.key());
+        return switch (keyed.find(key, command.claimTime())) {
+            case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment -> {
+                Reply reply = payments.apply(found, command.notice(), command.aids());
+                // Aids are for the executing shard alone, so they come only with the claim's time.
+                yield Payments.isDone(reply) || command.claimTime() != 0 ? reply : keyed.claimed(key);
+            }
+            case Reply.Found _,Reply.Refused _ -> anomalies.unmatched(key.slot(), command.key(), command.notice());
+            case Reply.Absent _ -> park(key, command);
+            case Reply elsewhere -> elsewhere;
+        };
+    }
+
+    private Reply park(KeyHash key, Command.DeliverByKey command) {
+        if (header.follows(RuleVersion.V0_4) || !(command.notice() instanceof Notice.Plain(Fact fact, _))) {
+            return early.park(key, command);
+        }
+        oldParked.park(RowKeys.key(key), new Parked(command.key(), header.clock, List.of(fact)));
+        return new Reply.Kept();
+    }
+}

@@ -1,0 +1,25 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+
+/** Something odd about a payment. Its text is part of its identity, so rewording one lists it again. */
+record Matter(Anomaly.Kind kind, String detail) {
+    static final Matter FAILED_AND_SUCCEEDED = new Matter(Anomaly.Kind.CONTRADICTION,
+            "reported as both failed and succeeded");
+    static final Matter OVERDUE = new Matter(Anomaly.Kind.PENDING_TOO_LONG, "no notification has arrived");
+    static final Matter STILL_PROCESSING = new Matter(Anomaly.Kind.PENDING_TOO_LONG,
+            "the charge began, and has neither succeeded nor failed");
+    /** As releases up to 0.3.0 worded it. */
+    static final Matter OLD_EXCESS = new Matter(Anomaly.Kind.EXCESS, "refunds and disputes exceed the payment");
+
+    /** As releases up to 0.3.0 worded it. */
+    static Matter oldAmountsDiffer(Fact part) {
+        return new Matter(Anomaly.Kind.CONTRADICTION,
+                (part.type().isRefund() ? "refund " : "dispute ") + part.id() + " was reported with different amounts");
+    }
+
+    static Matter amountsDiffer(Fact part) {
+        return new Matter(Anomaly.Kind.CONTRADICTION, oldAmountsDiffer(part).detail + ", up to " + part.amount());
+    }
+}

@@ -1,0 +1,109 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.PaymentState;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Lists the payments that the processor has left undecided for too long. */
+final class OverduePayments {
+    /** With this many open, the search for overdue payments waits for some to be closed. It skips none. */
+    private static final int MAX_OPEN = 10_000;
+    /** A charge that is known to be under way gets this many times as long. A bank debit can take 14 business days. */
+    private static final int SLOW_CHARGE_FACTOR = 21;
+    private static final int SLOW_CHARGES_PER_TICK = 200;
+    private static final byte[] SLOW = {'s'};
+
+    /** The payments that wait for a slow charge, oldest first. */
+    private final Rows<Rows.Present> slow;
+    private final LedgerRules rules;
+    private final Header header;
+    private final Journal journal;
+    private final Anomalies anomalies;
+
+    OverduePayments(Store store, LedgerRules rules, Header header, Journal journal, Anomalies anomalies) {
+        slow = new Rows<>(store, Table.EXCEPTIONS, Rows.Present.class);
+        this.rules = rules;
+        this.header = header;
+        this.journal = journal;
+        this.anomalies = anomalies;
+    }
+
+    /** The silent payments among the next records that are old enough. */
+    Reply find() {
+        if (isFull()) return Reply.ABSENT;
+        List<Long> pending = new ArrayList<>();
+        long upTo = header.overduePosition;
+        for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
+            Recorded next = journal.read(upTo + 1);
+            if (header.clock - next.time() <= rules.pendingMicros()) break;
+            if (isSilent(next)) pending.add(next.position());
+        }
+        return upTo == header.overduePosition ? Reply.ABSENT : new Reply.Overdue(pending, upTo);
+    }
+
+    Reply flag(Command.FlagOverdue command) {
+        if (command.upTo() > journal.lastPosition()) return Reply.ABSENT;
+        for (long position : command.positions()) {
+            Recorded payment = journal.read(position);
+            if (isSilent(payment)) anomalies.raise(payment, Matter.OVERDUE);
+        }
+        header.overduePosition = Math.max(header.overduePosition, command.upTo());
+        return Reply.OK;
+    }
+
+    void flagSlowCharges() {
+        if (isFull()) return;
+        for (Rows.Row<Rows.Present> row : slow.page(SLOW, key -> key[0] == SLOW[0], SLOW_CHARGES_PER_TICK).rows()) {
+            Recorded payment = journal.read(RowKeys.positionOf(row.key()));
+            if ((header.clock - payment.time()) / SLOW_CHARGE_FACTOR <= rules.pendingMicros()) return;
+            anomalies.raise(payment, Matter.STILL_PROCESSING);
+            slow.delete(row.key());
+        }
+    }
+
+    /** Takes note of a change to a payment. */
+    void follow(Recorded payment, Binding before, Binding after) {
+        if (isSilent(before) && !isSilent(after)) heardOf(payment);
+        if (before.processing() == after.processing()) return;
+        byte[] key = RowKeys.concat(SLOW, RowKeys.position(payment.position()));
+        if (after.processing()) {
+            slow.put(key, new Rows.Present());
+        } else {
+            slow.delete(key);
+            anomalies.close(payment, Matter.STILL_PROCESSING, "a notification arrived");
+        }
+    }
+
+    void heardOf(Recorded payment) {
+        if (payment.position() <= header.overduePosition) {
+            anomalies.close(payment, Matter.OVERDUE, "a notification arrived");
+        }
+    }
+
+    private boolean isFull() {
+        return header.openAnomalies(Anomaly.Kind.PENDING_TOO_LONG) >= MAX_OPEN;
+    }
+
+    private boolean isSilent(Recorded recorded) {
+        if (!(recorded.cause() instanceof Cause.Payment)) return false;
+        Sequel sequel = journal.track(recorded).sequel();
+        return sequel == null || (sequel instanceof Sequel.Totalled(PaymentState state, _)
+                && isSilent(new Binding(state, PaymentTerms.of(recorded).amount())));
+    }
+
+    private static boolean isSilent(Binding binding) {
+        return binding.status() == Facts.Status.PENDING && !binding.processing();
+    }
+}

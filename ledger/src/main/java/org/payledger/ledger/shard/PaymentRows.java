@@ -1,0 +1,97 @@
+package org.payledger.ledger.shard;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** The rows of a payment that one fact reads or writes singly: its refunds and disputes, and its pairs by amount. */
+public final class PaymentRows {
+    private static final byte REFUND = 'a';
+    private static final byte DISPUTE = 'b';
+    private static final byte PAIRS = 'p';
+    private static final byte TIMELINE = 't';
+
+    /** How many requests and notices of one amount could pair, by attempt. See {@link PaymentPart.Effect}. */
+    public record Pairs(List<Count> counts) {
+        static final Pairs NONE = new Pairs(List.of());
+
+        public record Count(int attempt, int waiting, int free) {}
+
+        Pairs plus(PaymentPart.Effect effect) {
+            List<Count> next = new ArrayList<>();
+            int waiting = effect.waiting();
+            int free = effect.free();
+            for (Count count : counts) {
+                if (count.attempt == effect.attempt()) {
+                    waiting += count.waiting;
+                    free += count.free;
+                } else {
+                    next.add(count);
+                }
+            }
+            if (waiting != 0 || free != 0) next.add(new Count(effect.attempt(), waiting, free));
+            return new Pairs(next);
+        }
+    }
+
+    /** A stretch of a payment's timeline that its own row no longer holds. */
+    public record Stretch(List<Long> later) {}
+
+    private final Rows<PaymentPart> parts;
+    private final Rows<Pairs> pairs;
+    private final Rows<Stretch> stretches;
+
+    PaymentRows(Store store) {
+        parts = new Rows<>(store, Table.PAYMENT_PARTS, PaymentPart.class);
+        pairs = new Rows<>(store, Table.PAYMENT_PARTS, Pairs.class);
+        stretches = new Rows<>(store, Table.PAYMENT_PARTS, Stretch.class);
+    }
+
+    @Nullable
+    PaymentPart part(long payment, boolean refund, String id) {
+        return parts.get(partKey(payment, refund, id));
+    }
+
+    void put(long payment, PaymentPart part) {
+        parts.put(partKey(payment, part instanceof PaymentPart.Refund, part.fact().id()), part);
+    }
+
+    /** The refunds, then the disputes. */
+    List<PaymentPart> parts(long payment) {
+        List<PaymentPart> all = new ArrayList<>(parts.all(prefix(payment, REFUND)));
+        all.addAll(parts.all(prefix(payment, DISPUTE)));
+        return all;
+    }
+
+    Pairs pairs(long payment, long amount) {
+        Pairs found = pairs.get(numberKey(payment, PAIRS, amount));
+        return found == null ? Pairs.NONE : found;
+    }
+
+    void put(long payment, long amount, Pairs next) {
+        pairs.put(numberKey(payment, PAIRS, amount), next);
+    }
+
+    void put(long payment, Stretch stretch) {
+        stretches.put(numberKey(payment, TIMELINE, stretch.later.getFirst()), stretch);
+    }
+
+    List<Stretch> stretches(long payment) {
+        return stretches.all(prefix(payment, TIMELINE));
+    }
+
+    private static byte[] partKey(long payment, boolean refund, String id) {
+        return RowKeys.concat(prefix(payment, refund ? REFUND : DISPUTE), id.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static byte[] numberKey(long payment, byte kind, long number) {
+        return RowKeys.timed(prefix(payment, kind), number, 0);
+    }
+
+    private static byte[] prefix(long payment, byte kind) {
+        return RowKeys.concat(RowKeys.position(payment), new byte[]{kind});
+    }
+}

@@ -1,0 +1,71 @@
+package org.payledger.ledger.shard;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.PaymentView.Line;
+import org.payledger.ledger.shard.PaymentPart.Dispute;
+import org.payledger.ledger.shard.PaymentPart.Effect;
+import org.payledger.ledger.shard.PaymentPart.Refund;
+
+/** Lists a payment's refunds and disputes. A request that is paired with a notice gives way to it. */
+final class PaymentViews {
+    private static final Comparator<Line> ORDER = Comparator.comparing((Line line) -> line.fact().type().isDispute())
+            .thenComparing(line -> line.fact().id());
+
+    private record Counted(Refund refund, boolean reported, Effect effect) {}
+
+    private PaymentViews() {}
+
+    static PaymentView of(Binding binding, List<PaymentPart> parts) {
+        List<Line> lines = new ArrayList<>();
+        List<Counted> refunds = new ArrayList<>();
+        for (PaymentPart part : parts) {
+            boolean counts = binding.counts(part.attempt());
+            if (part instanceof Dispute dispute && counts) {
+                lines.add(new Line(dispute.fact(), "", true, dispute.reinstated()));
+            } else if (part instanceof Refund refund) {
+                boolean reported = counts && refund.isReported();
+                Effect effect = reported ? refund.asReported() : refund.asAsked();
+                boolean failedTwice = reported && refund.failed() && refund.cited() > 0;
+                if (effect.amount() > 0 && !failedTwice) refunds.add(new Counted(refund, reported, effect));
+            }
+        }
+        List<Counted> listed = withoutPaired(refunds);
+        Set<String> ids = new HashSet<>();
+        listed.forEach(counted -> ids.add(counted.refund.id()));
+        listed.forEach(counted -> lines.add(line(counted, ids)));
+        lines.sort(ORDER);
+        return new PaymentView(binding.totals(), binding.charge(), lines);
+    }
+
+    /** The requests that a notice names give way first. */
+    private static List<Counted> withoutPaired(List<Counted> refunds) {
+        Map<Long, Integer> free = new HashMap<>();
+        refunds.forEach(counted -> free.merge(counted.effect.amount(), counted.effect.free(), Integer::sum));
+        refunds.sort(Comparator.comparing((Counted counted) -> !counted.reported)
+                .thenComparing(counted -> counted.refund.failed()));
+        List<Counted> listed = new ArrayList<>();
+        for (Counted counted : refunds) {
+            boolean paired = counted.effect.waiting() > 0 && free.merge(counted.effect.amount(), -1, Integer::sum) >= 0;
+            if (!paired) listed.add(counted);
+        }
+        return listed;
+    }
+
+    /** A refund is listed under the ledger's id that its notice gave, unless another is listed under that. */
+    private static Line line(Counted counted, Set<String> ids) {
+        Refund refund = counted.refund;
+        String alias = refund.alias().id();
+        boolean renamed = counted.reported && refund.asked() == 0 && !alias.isEmpty() && ids.add(alias);
+        Fact.Type type = counted.reported ? refund.fact().type() : Fact.Type.REFUND_SUCCEEDED;
+        return new Line(new Fact(type, renamed ? alias : refund.id(), counted.effect.amount()),
+                renamed ? refund.id() : "", counted.reported && refund.noticed() > 0, 0);
+    }
+}

@@ -1,0 +1,131 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+
+/** A move of slots, or a gateway's death, changes nothing that a caller can see of parked facts and exceptions. */
+final class MovedNoticesTest extends LedgerScript {
+    private static final Fact REFUND = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40);
+
+    private final String ann = customer(0, 10_000);
+    private final String shop = merchant(2);
+    private final String key = keyOn(1);
+    private final HoldingPort port = new HoldingPort(world.newPort());
+    private final Gateway mortal = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
+    private SlotMap map = SlotMap.even(4);
+    /** Unlike the others, it hears of moves. */
+    private final Gateway informed = new Gateway(world.newPort(), LedgerRules.defaults(1), () -> map);
+
+    @Test
+    void aFactThatWasParkedDuringAMoveIsListedOnce() {
+        world.await(gateway.notifyByKey(key, REFUND));
+        moveShardOne();
+        sweepAfter(2 * DAY);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertNothingIsParked();
+    }
+
+    @Test
+    void aFactThatIsAppliedAfterAMoveIsNeverListed() {
+        world.await(gateway.notifyByKey(key, REFUND));
+        moveShardOne();
+        world.pass(DAY * 9 / 10);
+        world.await(gateway.notifyByKey(key, Fact.SUCCEEDED));
+        sweepAfter(DAY / 5);
+        submit(key, payment(ann, shop, 100, 0));
+        sweepAfter(2 * DAY);
+        assertThat(balance(shop)).isEqualTo(60);
+        assertThat(openAnomalies()).isEmpty();
+        assertNothingIsParked();
+    }
+
+    @Test
+    void closedExceptionsStayClosedAfterAMove() {
+        String refused = "{" + on(1, "tag") + "}refused";
+        Runnable mistakes = () -> {
+            world.await(gateway.notifyByKey(key, REFUND));
+            world.await(gateway.notifyByKey(refused, REFUND));
+            world.await(informed.notifyUnknown(on(1, "pay_"), Notice.of(REFUND)));
+            world.await(informed.flag(Anomaly.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
+            sweepAfter(2 * DAY);
+        };
+        mistakes.run();
+        List<Anomaly.Listed> open = all(cursor -> gateway.anomalies(true, cursor, 10));
+        assertThat(open).hasSize(4);
+        open.forEach(listed -> world.await(gateway.closeAnomaly(listed.id(), "seen")));
+        moveShardOne();
+        submit(refused, payment(ann, shop, 1_000_000, 0));
+        mistakes.run();
+        assertThat(openAnomalies()).isEmpty();
+    }
+
+    @Test
+    void aFlagCanBeWithdrawnAfterAMove() {
+        world.await(informed.flag(Anomaly.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
+        moveShardOne();
+        world.await(informed.withdraw(Anomaly.Kind.UNFOLLOWED, on(1, "evt_"), "unreadable"));
+        assertThat(openAnomalies()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Command.Park.class, Command.Execute.class})
+    void aFactWhosePaymentDiedWithItsGatewayIsListedOnce(Class<?> lost) {
+        dieBefore(lost);
+        sweepAfter(DAY / 2);
+        moveShardOne();
+        sweepAfter(2 * DAY);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertNothingIsParked();
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Command.Park.class, Command.Execute.class})
+    void aFactWaitsForAsLongAsItsPaymentCanBeRetried(Class<?> lost) {
+        world.await(gateway.notifyByKey(key, REFUND));
+        world.pass(DAY * 9 / 10);
+        dieBefore(lost);
+        sweepAfter(DAY / 2);
+        assertThat(openAnomalies()).isEmpty();
+        submit(key, payment(ann, shop, 100, 0));
+        assertThat(balance(shop)).isEqualTo(60);
+    }
+
+    @Test
+    void manyPagesOfFactsMoveAndAreAppliedWithTheirPayment() {
+        world.await(CompletableFuture.allOf(IntStream.range(0, 1200)
+                .mapToObj(i -> gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + i, 1)))
+                .toArray(CompletableFuture<?>[]::new)));
+        moveShardOne();
+        submit(key, payment(ann, shop, 2000, 0));
+        assertThat(balance(shop)).isEqualTo(800);
+    }
+
+    private void dieBefore(Class<?> lost) {
+        world.await(gateway.notifyByKey(key, REFUND));
+        CompletableFuture<Runnable> held = port.hold(0, lost::isInstance);
+        mortal.submit(key, payment(ann, shop, 100, 0));
+        world.await(held);
+    }
+
+    private void moveShardOne() {
+        world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3));
+        map = map.assign(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3);
+    }
+
+    private void assertNothingIsParked() {
+        assertThat(IntStream.range(0, 4).mapToLong(shard -> world.await(gateway.status(shard)).parkedKeys()))
+                .containsOnly(0L);
+    }
+}

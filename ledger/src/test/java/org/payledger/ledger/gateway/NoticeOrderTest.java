@@ -1,0 +1,156 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Deductions;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Recorded;
+
+/** A payment's money and exceptions depend on its notices and refunds, and not on their order or repetition. */
+final class NoticeOrderTest {
+    private record End(PaymentView view, long merchant, long disputes, List<String> exceptions) {}
+
+    @ParameterizedTest
+    @CsvFileSource(resources = "/payment-stories.csv", delimiter = '|')
+    void aStoryEndsAsItShouldInEveryOrder(String story, Facts.Status status, long merchant, long disputes,
+            @Nullable String exceptions) {
+        permutations(Story.steps(story)).forEach(steps -> {
+            OneShard ledger = new OneShard();
+            Recorded payment = ledger.pay("order", Story.AMOUNT);
+            steps.forEach(step -> Story.play(ledger, payment, step));
+            steps.stream().filter(step -> !step.startsWith("ask")).forEach(step -> Story.play(ledger, payment, step));
+            assertThat(List.of(ledger.view(payment).totals().status(), ledger.balance("shop"),
+                    ledger.balance("disputes:USD"),
+                    ledger.openKinds().stream().map(Enum::name).collect(Collectors.joining(" ")))).as("%s", steps)
+                    .containsExactly(status, merchant, disputes, exceptions == null ? "" : exceptions);
+        });
+    }
+
+    /** Any first part of the notices may come before the payment does. */
+    @Property(seed = "4", tries = 1500)
+    void anyOrderAndRepetitionEndsTheSame(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<String> steps = Stream.generate(() -> step(random)).limit(random.nextInt(1, 12)).toList();
+        End first = play(steps, 0);
+        if (first == null) return;
+        List<String> again = new ArrayList<>(steps);
+        steps.stream().filter(step -> !step.startsWith("ask") && random.nextBoolean()).forEach(again::add);
+        Collections.shuffle(again, random);
+        End second = play(again, random.nextInt(again.size()));
+        if (second == null) return;
+        assertThat(List.of(second.view.totals(), second.merchant, second.disputes, second.exceptions))
+                .as("%s, then %s", steps, again)
+                .containsExactly(first.view.totals(), first.merchant, first.disputes, first.exceptions);
+        if (steps.stream().noneMatch(step -> step.startsWith("ask amount"))) assertThat(second).isEqualTo(first);
+    }
+
+    @Test
+    void aClosedExcessDoesNotHideALargerOne() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.play(ledger, payment, "refund amount=1001");
+        ledger.closeAll();
+        Story.play(ledger, payment, "refund amount=1001");
+        assertThat(ledger.open()).isEmpty();
+        Story.play(ledger, payment, "lose amount=1000");
+        assertThat(ledger.open()).singleElement().asString().contains("exceed the payment by 1001");
+    }
+
+    @Test
+    void aClosedContradictionDoesNotHideALargerAmount() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, "refund amount=10; refund amount=11");
+        ledger.closeAll();
+        Story.play(ledger, payment, "refund amount=900");
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.CONTRADICTION);
+    }
+
+    @Test
+    void aSlowDebitIsOverdueOnlyAfterThreeWeeks() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.play(ledger, payment, "process charge=c");
+        ledger.sweepAfter(20 * LedgerScript.DAY);
+        assertThat(ledger.open()).isEmpty();
+        ledger.sweepAfter(2 * LedgerScript.DAY);
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        Story.play(ledger, payment, "succeed charge=c captured=1000");
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    /** Null if a refund was refused, since a refused one is not among what happened. */
+    private static @Nullable End play(List<String> steps, int mostEarly) {
+        OneShard ledger = new OneShard();
+        List<String> early = steps.stream().takeWhile(step -> !step.startsWith("ask")).limit(mostEarly).toList();
+        early.forEach(step -> ledger.await(ledger.gateway.notifyByKey("order", Story.notice(step), Errands.ALWAYS)));
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        for (String step : steps.subList(early.size(), steps.size())) {
+            if (Story.play(ledger, payment, step) instanceof Outcome.Refused) return null;
+        }
+        PaymentView view = ledger.view(payment);
+        PaymentTerms.Shares shares = PaymentTerms.of(payment).shares(view.totals());
+        End end = new End(view, ledger.balance("shop"), ledger.balance("disputes:USD"),
+                ledger.open().stream().map(listed -> listed.anomaly().detail()).sorted().toList());
+        assertThat(List.of(end.merchant, end.disputes)).containsExactly(shares.merchant(), shares.disputes());
+        assertThat(view.totals().deductions()).as("the sums of what %s lists", steps).isEqualTo(Deductions.of(
+                sum(view, Fact.Type.REFUND_SUCCEEDED), sum(view, Fact.Type.DISPUTE_LOST),
+                sum(view, Fact.Type.DISPUTE_OPENED)));
+        return end;
+    }
+
+    private static long sum(PaymentView view, Fact.Type type) {
+        return view.lines().stream().filter(line -> line.fact().type() == type)
+                .mapToLong(line -> Math.max(0, line.fact().amount() - line.reinstated())).sum();
+    }
+
+    /** As at a processor, a refund or dispute belongs to one charge, and a request's id is named by that one's refunds. */
+    private static String step(Random random) {
+        String charge = pick(random, "", "", "c", "c", "c", "d", "z");
+        String amount = " amount=" + pick(random, "100", "100", "100", "200", "700");
+        String of = charge.isEmpty()
+                ? ""
+                : " charge=" + charge + " captured=" + pick(random, "0", "600", "1000", "1000") + " created="
+                        + pick(random, "0", "1", "2") + (charge.equals("z") ? " account=z" : "");
+        String part = of + amount + " id=" + charge + pick(random, "1", "2") + " time=" + random.nextInt(3);
+        return switch (random.nextInt(8)) {
+            case 0 -> "ask" + amount;
+            case 1 -> "ask id=" + pick(random, "1", "c1", "for-c") + amount;
+            case 2 -> pick(random, "succeed", "fail", "process") + of;
+            case 3, 4, 5 ->
+                pick(random, "refund", "refund", "unrefund") + part + pick(random, "", " for=for-" + charge);
+            default -> pick(random, "open", "lose", "win") + part + " reinstated=" + pick(random, "0", "0", "50");
+        };
+    }
+
+    private static String pick(Random random, String... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private static Stream<List<String>> permutations(List<String> steps) {
+        if (steps.isEmpty()) return Stream.of(List.of());
+        return IntStream.range(0, steps.size()).boxed().flatMap(first -> {
+            List<String> rest = new ArrayList<>(steps);
+            String step = rest.remove(first.intValue());
+            return permutations(rest).map(tail -> Stream.concat(Stream.of(step), tail.stream()).toList());
+        });
+    }
+}

@@ -1,0 +1,95 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.RuleVersion;
+
+/** A fact's work does not grow with the facts before it, also where release 0.3.0 stored those. */
+final class NoticeWorkTest {
+    /** The most that one step may read and write. A payment's first fact takes about half of it. */
+    private static final long STEP_BYTES = 2000;
+
+    private final OneShard ledger = new OneShard();
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_3", "V0_4"})
+    void aThousandRefundsAndTheirNotices(RuleVersion first) {
+        ledger.version = first;
+        Recorded payment = ledger.pay("order", 5000);
+        IntStream.range(0, 1000).forEach(_ -> ledger.refund(payment, "", 1));
+        ledger.version = RuleVersion.LATEST;
+        ledger.notify(payment, refund(0));
+        eachIsLight(1000, i -> ledger.notify(payment, refund(i)));
+        assertThat(ledger.balance("shop")).isEqualTo(4000);
+        assertThat(ledger.view(payment).lines()).hasSize(1000);
+        assertThat(ledger.await(ledger.gateway.timeline(payment.id()))).hasSize(2001)
+                .isSortedAccordingTo((one, other) -> Long.compare(one.position(), other.position()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_3", "V0_4"})
+    void manyNoticesForAKeyWithNoPayment(RuleVersion first) {
+        ledger.version = first;
+        IntStream.range(0, 1000).forEach(this::park);
+        ledger.version = RuleVersion.LATEST;
+        ledger.sweepAfter(5_000_000);
+        eachIsLight(12_000, this::park);
+        long before = ledger.storeBytes;
+        ledger.sweepAfter(5_000_000);
+        assertThat(ledger.storeBytes - before).as("the janitor's work while they wait").isLessThan(10 * STEP_BYTES);
+        ledger.pay("order", 20_000);
+        assertThat(ledger.balance("shop")).isEqualTo(8000);
+        assertThat(ledger.await(ledger.gateway.status(0)).parkedKeys()).isZero();
+    }
+
+    @Test
+    void pastALimitANoticeIsListedAndMovesNothing() {
+        IntStream.range(0, 20_000).forEach(this::park);
+        assertThat(park(20_000)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        assertThat(park(0)).isEqualTo(Delivery.PARKED);
+        Recorded payment = ledger.pay("order", 30_000);
+        assertThat(ledger.notify(payment, refund(20_001))).isEqualTo(Delivery.CONTRADICTED);
+        Story.play(ledger, payment, "unrefund id=r0 amount=1");
+        assertThat(ledger.balance("shop")).isEqualTo(10_001);
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.UNMATCHED, Anomaly.Kind.UNFOLLOWED);
+    }
+
+    @Test
+    void aPageOfLongExceptionsEndsEarlyAndLosesNone() {
+        IntStream.range(0, 1000).forEach(
+                i -> ledger.await(ledger.gateway.flag(Anomaly.Kind.UNFOLLOWED, "evt_" + i, "€".repeat(10_000))));
+        Page<Anomaly.Listed> page = ledger.await(ledger.gateway.anomalies(true, null, 1000));
+        assertThat(page.data().stream().mapToInt(listed -> listed.anomaly().detail().length()).sum())
+                .isLessThan(1 << 20);
+        int listed = page.data().size();
+        while (page.nextCursor() != null) {
+            page = ledger.await(ledger.gateway.anomalies(true, page.nextCursor(), 1000));
+            listed += page.data().size();
+        }
+        assertThat(listed).isEqualTo(1000);
+    }
+
+    private void eachIsLight(int steps, IntConsumer step) {
+        for (int i = 0; i < steps; i++) {
+            long before = ledger.storeBytes;
+            step.accept(i);
+            assertThat(ledger.storeBytes - before).isLessThan(STEP_BYTES);
+        }
+    }
+
+    private Delivery park(int number) {
+        return ledger.await(ledger.gateway.notifyByKey("order", refund(number), Errands.ALWAYS));
+    }
+
+    private static Notice refund(int number) {
+        return Story.notice("refund amount=1 id=r" + number);
+    }
+}

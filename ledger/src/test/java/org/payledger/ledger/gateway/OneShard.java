@@ -1,0 +1,175 @@
+package org.payledger.ledger.gateway;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.store.MemoryStore;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** A ledger of one shard, with one payer and one merchant. A test can choose its rules and weigh its work. */
+final class OneShard implements ShardPort {
+    private static final LedgerRules RULES = LedgerRules.defaults(1);
+    private static final long FUNDS = 1_000_000;
+
+    final Gateway gateway = new Gateway(this, RULES, () -> SlotMap.even(1));
+    RuleVersion version = RuleVersion.LATEST;
+    /** How many bytes of rows and records the shard has read and written. */
+    long storeBytes;
+
+    private final Shard shard = new Shard(0, RULES, SlotMap.even(1), new WeighedStore());
+    private final Deque<Runnable> tasks = new ArrayDeque<>();
+    private long clock = 1_800_000_000_000_000L;
+    private int keys;
+
+    OneShard() {
+        await(gateway.createAccount(new AccountDefinition("ann", AccountKind.CUSTOMER, "USD", FUNDS, 0)));
+        await(gateway.createAccount(new AccountDefinition("shop", AccountKind.MERCHANT, "USD", 0, 0)));
+    }
+
+    Recorded pay(String key, long amount) {
+        return LedgerScript.value(await(gateway.submit(key, LedgerScript.payment("ann", "shop", amount, 0))));
+    }
+
+    /** With an empty id, the ledger makes one up. */
+    Outcome<Recorded> refund(Recorded payment, String id, long amount) {
+        return await(gateway.submit("refund-" + keys++, new Order.Refund(payment.id(), id, amount, Metadata.NONE)));
+    }
+
+    Delivery notify(Recorded payment, Notice notice) {
+        return await(gateway.notify(payment.id(), notice, Errands.ALWAYS));
+    }
+
+    PaymentView view(Recorded payment) {
+        return await(gateway.find(payment.id())).orElseThrow().view();
+    }
+
+    long balance(String account) {
+        return await(gateway.account(account)).map(view -> view.balance().longValueExact()).orElse(0L);
+    }
+
+    List<Anomaly.Listed> open() {
+        return await(gateway.anomalies(true, null, 1000)).data();
+    }
+
+    List<Anomaly.Kind> openKinds() {
+        return open().stream().map(listed -> listed.anomaly().kind()).toList();
+    }
+
+    void closeAll() {
+        open().forEach(listed -> await(gateway.closeAnomaly(listed.id(), "seen")));
+    }
+
+    /** Lets time pass, then runs the janitor often enough to go round. */
+    void sweepAfter(long micros) {
+        clock += micros;
+        Janitor janitor = new Janitor(gateway, 0);
+        for (int round = 0; round < 3; round++) {
+            janitor.run();
+            await(CompletableFuture.completedFuture(true));
+        }
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        while (!tasks.isEmpty())
+            tasks.remove().run();
+        return future.resultNow();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> send(int number, Access access, byte[] frame) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        tasks.add(() -> reply.complete(access == Access.READ ? shard.read(frame) : commit(frame)));
+        return reply;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
+        return gateway.sweep(request);
+    }
+
+    @Override
+    public void soon(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void after(long delayMillis, Runnable task) {
+        tasks.add(task);
+    }
+
+    private byte[] commit(byte[] frame) {
+        clock += 10;
+        shard.begin(version, clock, new Stopwatch(1, clock), 0);
+        byte[] replies = shard.apply(frame, true);
+        shard.end();
+        return replies;
+    }
+
+    private final class WeighedStore implements Store {
+        private final Store rows = new MemoryStore();
+
+        @Override
+        public byte @Nullable [] get(Table table, byte[] key) {
+            byte[] value = rows.get(table, key);
+            storeBytes += key.length + (value == null ? 0 : value.length);
+            return value;
+        }
+
+        @Override
+        public void scan(Table table, byte[] from, RowVisitor visitor) {
+            rows.scan(table, from, (key, value) -> visitor.visit(weigh(key), weigh(value)));
+        }
+
+        @Override
+        public long lastPosition() {
+            return rows.lastPosition();
+        }
+
+        @Override
+        public byte[] read(long position) {
+            return weigh(rows.read(position));
+        }
+
+        @Override
+        public void put(Table table, byte[] key, byte[] value) {
+            rows.put(table, weigh(key), weigh(value));
+        }
+
+        @Override
+        public void delete(Table table, byte[] key) {
+            rows.delete(table, weigh(key));
+        }
+
+        @Override
+        public long append(byte[] record) {
+            return rows.append(weigh(record));
+        }
+
+        @Override
+        public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
+            rows.advance(nowMicros, expiredBeforeMicros, lifeMicros);
+        }
+
+        private byte[] weigh(byte[] bytes) {
+            storeBytes += bytes.length;
+            return bytes;
+        }
+    }
+}

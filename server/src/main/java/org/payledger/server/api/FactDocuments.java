@@ -1,0 +1,84 @@
+package org.payledger.server.api;
+
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentView;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes what a processor has reported, within a payment or a transaction. A field that says nothing is left out. */
+final class FactDocuments {
+    private FactDocuments() {}
+
+    /** The charge that a payment is bound to. */
+    static void binding(JsonGenerator json, PaymentTerms terms, PaymentView view) {
+        Charge charge = view.charge();
+        if (charge != null) charge(json, charge, terms.amount() - view.totals().uncaptured());
+    }
+
+    /** A payment's refunds, or else its disputes. */
+    static void lines(JsonGenerator json, PaymentView view, boolean refunds) {
+        json.writeStartArray();
+        for (PaymentView.Line line : view.lines()) {
+            Fact part = line.fact();
+            if (part.type().isRefund() != refunds) continue;
+            json.writeStartObject().writeStringProperty("id", part.id()).writeNumberProperty("amount", part.amount());
+            json.writeStringProperty("status", switch (part.type()) {
+                case PAYMENT_SUCCEEDED, REFUND_SUCCEEDED -> "succeeded";
+                case PAYMENT_FAILED, REFUND_FAILED -> "failed";
+                case DISPUTE_OPENED -> "open";
+                case DISPUTE_LOST -> "lost";
+                case DISPUTE_WON -> "won";
+            });
+            optional(json, "processor_id", line.processorId());
+            optional(json, "amount_reinstated", line.reinstated());
+            if (!line.reported()) json.writeBooleanProperty("reported", false);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    /** A transaction's {@code fact}. */
+    static void notice(JsonGenerator json, Notice notice) {
+        json.writeObjectPropertyStart("fact");
+        switch (notice) {
+            case Notice.Plain plain -> fact(json, plain.fact());
+            case Notice.Processing _ -> json.writeStringProperty("type", "payment.processing");
+            case Notice.Captured _ -> fact(json, Fact.SUCCEEDED);
+            case Notice.Failed _ -> fact(json, Fact.FAILED);
+            case Notice.Refund refund -> {
+                fact(json, refund.fact());
+                optional(json, "refund_request", refund.request());
+            }
+            case Notice.Dispute dispute -> {
+                fact(json, dispute.fact());
+                optional(json, "amount_reinstated", dispute.reinstated());
+            }
+        }
+        Charge charge = Notice.chargeOf(notice);
+        if (charge != null) charge(json, charge, charge.captured());
+        json.writeEndObject();
+    }
+
+    private static void fact(JsonGenerator json, Fact fact) {
+        json.writeStringProperty("type", fact.type().apiName());
+        if (fact.type().isPayment()) return;
+        json.writeStringProperty(fact.type().isRefund() ? "refund" : "dispute", fact.id());
+        json.writeNumberProperty("amount", fact.amount());
+    }
+
+    private static void charge(JsonGenerator json, Charge charge, long captured) {
+        optional(json, "charge", charge.id());
+        optional(json, "processor_account", charge.account());
+        optional(json, "amount_captured", captured);
+    }
+
+    private static void optional(JsonGenerator json, String name, String value) {
+        if (!value.isEmpty()) json.writeStringProperty(name, value);
+    }
+
+    private static void optional(JsonGenerator json, String name, long value) {
+        if (value != 0) json.writeNumberProperty(name, value);
+    }
+}
