@@ -94,7 +94,9 @@ final class Notices {
     CompletableFuture<Boolean> review(int shard, String text) {
         KeyHash key = KeyHash.of(sha256, text);
         return Futures.loop(true, _ -> review(shard, text, null)
-                .thenCompose(reply -> reply instanceof Reply.Unsure ? reviewByClaim(shard, key, text) : completedFuture(reply))
+                .thenCompose(reply -> reply instanceof Reply.Unsure
+                        ? reviewByClaim(shard, key, text)
+                        : completedFuture(reply))
                 .thenCompose(reply -> switch (reply) {
                     case Reply.More _ -> completedFuture(true);
                     case Reply.Claimed claim -> handOver(shard, key, claim).thenApply(_ -> false);

@@ -13,7 +13,7 @@ public final class Checker {
         var outcomes = new Outcomes(history.exchanges(), findings);
         AccessCheck.run(history.exchanges(), findings);
         if (history.feed().isEmpty()) return;
-        var payments = new Payments(history.exchanges(), outcomes, new RefundNames(history, outcomes));
+        var payments = new Payments(history.exchanges(), outcomes, new RefundNames(history.exchanges(), outcomes));
         var journal = new Journal(history.feed(), outcomes, payments, findings);
         var books = new Books(journal, outcomes);
         var endings = new EndingCheck(journal, outcomes, findings);

@@ -142,8 +142,6 @@ final class Journal {
         Window sent = payment == null ? null : payment.facts().get(transaction.fact());
         findings.expect(ONCE, sent != null, () -> "no client sent the fact in " + transaction);
         if (payment == null || sent == null) return new Commit(transaction, null, Window.ANY_TIME);
-        Window standIn = payments.names().arrivalOf(transaction);
-        if (standIn != null) return new Commit(transaction, null, standIn);
         // An early fact is acknowledged before its payment is, and takes effect only with it.
         return new Commit(transaction, null, new Window(sent.start(), Math.max(sent.end(), payment.made().end())));
     }

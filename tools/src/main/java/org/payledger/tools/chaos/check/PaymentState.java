@@ -36,7 +36,8 @@ final class PaymentState {
     }
 
     void join(Fact fact) {
-        String outcome = fact.type().substring(fact.type().indexOf('.') + 1).replace("opened", "open");
+        String outcome = fact.type().substring(fact.type().indexOf('.') + 1).replace("opened", "open")
+                .replace("requested", "succeeded");
         if (fact.refund() != null) {
             refunds.merge(fact.refund(), new Part(fact.refund(), fact.amount(), outcome),
                     (a, b) -> higher(REFUND_ORDER, a, b));
@@ -44,7 +45,8 @@ final class PaymentState {
             disputes.merge(fact.dispute(), new Part(fact.dispute(), fact.amount(), outcome),
                     (a, b) -> higher(DISPUTE_ORDER, a, b));
         }
-        status = higher(PAYMENT_ORDER, status, fact.type().startsWith("payment.") ? outcome : "succeeded");
+        if (fact.equals(Fact.FAILED)) status = higher(PAYMENT_ORDER, status, "failed");
+        if (fact.confirms()) status = "succeeded";
     }
 
     /** Whether this state is the other, or lies beyond it. */

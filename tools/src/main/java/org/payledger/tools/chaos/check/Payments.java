@@ -51,8 +51,9 @@ final class Payments {
         }
     }
 
+    /** No processor sends this type. It moves the same money as a notice, but is no evidence about the payment. */
     Fact factOf(Refund refund) {
-        return Fact.ofRefund("succeeded", names.of(refund), refund.amount());
+        return Fact.ofRefund("requested", names.of(refund), refund.amount());
     }
 
     RefundNames names() {

@@ -25,6 +25,9 @@ import org.payledger.tools.chaos.history.Window;
 
 /** A refusal stands for ever, so its reason must have held at some instant between the request and its answer. */
 record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Findings findings) {
+    private static final List<String> TAKING = List.of("payment.failed", "refund.requested", "refund.succeeded",
+            "dispute.opened", "dispute.lost");
+
     void run() {
         for (Outcome outcome : outcomes.keyed()) {
             Operation operation = outcome.operation();
@@ -88,14 +91,13 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
         // The least was refundable if every fact that takes money had arrived, and none that gives it back but the certain.
         PaymentState worst = payment.stateFrom(fact -> fact.before(window));
         payment.facts().forEach((fact, sent) -> {
-            if (!window.before(sent) && List.of("payment.failed", "refund.succeeded", "dispute.opened", "dispute.lost")
-                    .contains(fact.type()))
+            if (!window.before(sent) && TAKING.contains(fact.type()))
                 worst.join(fact);
         });
         boolean couldBeFailed = payment.facts().entrySet().stream()
                 .anyMatch(fact -> fact.getKey().type().equals("payment.failed") && !window.before(fact.getValue()))
                 && payment.facts().entrySet().stream().noneMatch(
-                        fact -> !fact.getKey().type().equals("payment.failed") && fact.getValue().before(window));
+                        fact -> fact.getKey().confirms() && fact.getValue().before(window));
         return couldBeFailed || worst.refundable(payment.terms()) < refund.amount();
     }
 

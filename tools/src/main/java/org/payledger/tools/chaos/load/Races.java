@@ -42,6 +42,7 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 this::reusedKey, this::newAccount, this::batch, this::wrongAccounts, this::read, this::read);
         stories.get(random.nextInt(stories.size())).run();
         if (random.nextInt(stories.size()) == 0) unnamedRefunds();
+        if (random.nextInt(stories.size()) == 0) refundOfFailingPayment();
         if (random.nextInt(4 * stories.size()) == 0) longHold();
         if (random.nextInt(8 * stories.size()) == 0) new PayoutRace(caller, random).start();
     }
@@ -113,6 +114,17 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 caller.send(new Notify(newId(random), id, null, notice), _ -> caller.send(new ReadPayment(id)));
             });
         })));
+    }
+
+    /** The caller's refund is no evidence of success, so the failure must still return everything. */
+    private void refundOfFailingPayment() {
+        Pay pay = payment();
+        whenApplied(pay, id -> {
+            soon(() -> caller.send(new Refund(newId(random), id, random.nextBoolean() ? "own" : null,
+                    1 + random.nextLong(pay.amount())), _ -> caller.send(new ReadPayment(id))));
+            soon(() -> caller.send(new Notify(newId(random), id, null, Fact.FAILED),
+                    _ -> caller.send(new ReadPayment(id))));
+        });
     }
 
     /** Refunds without an id, whose notices bear the processor's and race them or their duplicates. Amounts differ. */

@@ -179,18 +179,27 @@ class CheckerTest {
     }
 
     @Test
-    void onlyALaterNoticeStandsInForARefundWithoutAnId() {
+    void aRefundWithoutAnIdAndItsNoticeCountOnceInEitherOrder() {
         String money = "ann 100, shop -90, fees:USD -10";
-        holds(paidOut(unnamedRefund(new Story()), "k3", 1).ask(NOTICE, accepted(200)).postFact(REFUND, "ann 0")
+        holds(paidOut(unnamedRefund(new Story(), money), "k3", 1).ask(NOTICE, accepted(200)).postFact(REFUND, "ann 0")
                 .ask(LOOK_UP, payment(true)));
-        breaks(FACTS, unnamedRefund(new Story()).ask(NOTICE, accepted(200)).postFact(REFUND, money));
-        holds(unnamedRefund(refunded(new Story())));
-        breaks(FRESH_READS, unnamedRefund(refunded(new Story())).ask(LOOK_UP, payment(true)));
+        breaks(FACTS, unnamedRefund(new Story(), money).ask(NOTICE, accepted(200)).postFact(REFUND, money));
+        holds(unnamedRefund(refunded(new Story()), "ann 0").ask(LOOK_UP, payment(true)));
+        breaks(FACTS, unnamedRefund(refunded(new Story()), money));
     }
 
-    private static Story unnamedRefund(Story story) {
+    @Test
+    void aCallersRefundIsNoEvidenceOfSuccess() {
+        String money = "ann 100, shop -90, fees:USD -10";
+        var failed = new Notify("evt", "pay_1", null, Fact.FAILED);
+        holds(unnamedRefund(new Story(), money).ask(failed, accepted(200)).postFact(Fact.FAILED,
+                "ann 500, shop -450, fees:USD -50"));
+        breaks(FACTS, unnamedRefund(new Story(), money).ask(failed, accepted(200)).postFact(Fact.FAILED, "ann 0"));
+    }
+
+    private static Story unnamedRefund(Story story, String money) {
         return story.ask(new Operation.Refund("k2", "pay_1", null, 100), shown(201, new Views.Created("made", "ref_1")))
-                .post(0, "ref_1", "refund", entries("ann 100, shop -90, fees:USD -10"));
+                .post(0, "ref_1", "refund", entries(money));
     }
 
     @Test
