@@ -61,7 +61,9 @@ paths:
                       properties:
                         shard: {type: integer}
                         balance: {type: integer}
+                        balance_text: {$ref: '#/components/schemas/IntegerText'}
                         rights: {type: integer, description: What this shard may debit without asking another.}
+                        rights_text: {$ref: '#/components/schemas/IntegerText'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/accounts/{id}/entries:
     get:
@@ -96,7 +98,9 @@ paths:
                         payment: {type: string}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
                   opening_balance: {type: integer}
+                  opening_balance_text: {$ref: '#/components/schemas/IntegerText'}
                   closing_balance: {type: integer}
+                  closing_balance_text: {$ref: '#/components/schemas/IntegerText'}
                   as_of: {$ref: '#/components/schemas/Time'}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -542,6 +546,7 @@ paths:
                         id: {type: string}
                         currency: {$ref: '#/components/schemas/Currency'}
                         balance: {type: integer}
+                        balance_text: {$ref: '#/components/schemas/IntegerText'}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
         default: {$ref: '#/components/responses/Problem'}
   /v1/feed:
@@ -830,7 +835,9 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: Bare or quoted. A key that starts `{account}` with the payer's id saves one step.
+      description: >-
+        Bare or quoted. A new key may not begin or end with a space, nor begin with a double quote. A key that starts
+        `{account}` with the payer's id saves one step.
       schema: {$ref: '#/components/schemas/Key'}
     webhook-id: {name: webhook-id, in: header, required: true, schema: {type: string}}
     webhook-timestamp: {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
@@ -1004,9 +1011,10 @@ components:
             p50_ms: {type: number}
             p99_ms: {type: number}
         problems: {type: array, items: {type: string}, description: Sentences for an operator. Empty if all is well.}
-    AccountId: {type: string, pattern: '^[A-Za-z0-9_.-]{1,128}$'}
+    AccountId: {type: string, pattern: '^[A-Za-z0-9_.-]{1,128}$', description: A new account's id may not be `.` or `..`.}
     Amount: {type: integer, minimum: 1, maximum: 9007199254740991}
     AmountOrZero: {type: integer, minimum: 0, maximum: 9007199254740991}
+    IntegerText: {type: string, pattern: '^-?[0-9]+$', description: 'The field without `_text`, for parsers that round large numbers.'}
     Currency: {type: string, pattern: '^[A-Z]{3}$', description: An ISO 4217 code.}
     Key: {type: string, pattern: '^[ -~]{1,255}$'}
     Time: {type: string, format: date-time, examples: ['2027-01-05T14:30:00.000000Z']}
@@ -1030,16 +1038,20 @@ components:
         credit_limit: {$ref: '#/components/schemas/AmountOrZero'}
     Account:
       type: object
-      description: A read with `as_of` has that time in place of `held`, `owed` and `available`.
+      description: A read with `as_of` has that time in place of `held`, `owed` and `available`. Only reads have the `_text` fields.
       required: [id, kind, currency, balance, credit_limit, sub_accounts]
       properties:
         id: {type: string}
         kind: {enum: [customer, merchant, fees, funding, disputes, owed]}
         currency: {$ref: '#/components/schemas/Currency'}
         balance: {type: integer}
+        balance_text: {$ref: '#/components/schemas/IntegerText'}
         held: {type: integer, description: Reserved by open holds.}
+        held_text: {$ref: '#/components/schemas/IntegerText'}
         owed: {type: integer, description: Debt that later funds repay first.}
+        owed_text: {$ref: '#/components/schemas/IntegerText'}
         available: {type: integer, description: balance + credit_limit - held - owed}
+        available_text: {$ref: '#/components/schemas/IntegerText'}
         credit_limit: {type: integer}
         sub_accounts: {type: integer, description: How many shards hold a part of it now.}
         as_of: {$ref: '#/components/schemas/Time'}

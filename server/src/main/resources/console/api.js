@@ -11,11 +11,12 @@ export const session = {
   },
 };
 
-/** A balance may be too large for a double, so such a number is read from its digits. */
-function exact(_, value, context) {
+/** An integer may be too large for a double, so such a one is read from its text field or from its digits. */
+function exact(name, value, context) {
   if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
-  if (!context) throw new Error('This browser is too old to read an amount this large exactly.');
-  return BigInt(context.source);
+  const digits = this[`${name}_text`] ?? context?.source;
+  if (!digits) throw new Error('This browser is too old to read an amount this large exactly.');
+  return BigInt(digits);
 }
 
 async function call(url, options) {

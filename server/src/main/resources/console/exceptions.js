@@ -1,7 +1,7 @@
 // What processors said that an operator should look at, and closing each with a note.
 
 import { get, path, post } from './api.js';
-import { attempt, badge, card, el, heading, idLink, pagedTable, time } from './ui.js';
+import { alertBox, attempt, badge, card, el, heading, idLink, pagedTable, time } from './ui.js';
 
 function closeForm(id) {
   const note = el('input', { required: '', placeholder: 'What was done', 'aria-label': 'Note' });
@@ -10,8 +10,10 @@ function closeForm(id) {
   const onsubmit = event => {
     event.preventDefault();
     attempt(button, problem, async () => {
-      await post(path`/v1/exceptions/${id}/close`, { note: note.value });
-      form.replaceWith(badge('closed'));
+      const closed = await post(path`/v1/exceptions/${id}/close`, { note: note.value });
+      form.replaceWith(closed.already_closed
+        ? alertBox(`Already closed: ${closed.note}\nYour note was not kept: ${note.value}`)
+        : badge('closed'));
     });
   };
   const form = el('form', { class: 'inline', onsubmit }, note, button, problem);

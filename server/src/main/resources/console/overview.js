@@ -44,11 +44,13 @@ function charts() {
   ];
 }
 
+/** What moved is the sum of one side, since either may be split, as a refund is between its merchant and the fee. */
 function recentRow({ id, type, fact, payment, entries, time: stamp }) {
-  const bySize = entries.toSorted((a, b) => a.amount - b.amount);
-  const [from, to] = [bySize[0], bySize.at(-1)];
-  return [time(stamp), words(fact?.type ?? type), idLink(payment ?? id), accountLink(from.account),
-    accountLink(to.account), money(-from.amount, from.currency)];
+  const { currency } = entries[0];
+  const bySize = entries.filter(entry => entry.currency === currency).toSorted((a, b) => (a.amount > b.amount) - (a.amount < b.amount));
+  const moved = bySize.reduce((sum, entry) => entry.amount > 0 ? sum + BigInt(entry.amount) : sum, 0n);
+  return [time(stamp), words(fact?.type ?? type), idLink(payment ?? id), accountLink(bySize[0].account),
+    accountLink(bySize.at(-1).account), [money(moved, currency), bySize.length < entries.length && ' and other currencies']];
 }
 
 /** Samples one shard's feed at a time, so that its cost does not grow with the cluster. */

@@ -1,13 +1,12 @@
 package org.payledger.server.api;
 
-import static org.payledger.server.api.Documents.exact;
-
 import java.math.BigInteger;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.AccountView;
 import org.payledger.ledger.gateway.Balance;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Ids;
+import org.payledger.server.http.Handler;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
@@ -20,25 +19,30 @@ final class AccountRoutes {
     private AccountRoutes() {}
 
     static void addTo(Routes routes) {
-        routes.get("/v1/accounts/{id}", Permission.READ, AccountRoutes::account);
-        routes.list("/v1/accounts/{id}/sub_accounts", AccountRoutes::subAccounts);
-        routes.list("/v1/accounts/{id}/entries", AccountRoutes::statement);
+        routes.get("/v1/accounts/{id}", Permission.READ, ifNamed(AccountRoutes::account));
+        routes.list("/v1/accounts/{id}/sub_accounts", ifNamed(AccountRoutes::subAccounts));
+        routes.list("/v1/accounts/{id}/entries", ifNamed(AccountRoutes::statement));
     }
 
-    /** The account as it was when created. */
+    /** The account as it was when created. A repeat must get the same bytes, so this has no amounts as text. */
     static void writeNew(JsonGenerator json, AccountDefinition account) {
         BigInteger balance = BigInteger.valueOf(account.openingBalance());
         begin(json, account, balance, 1).writeNumberProperty("held", 0).writeNumberProperty("owed", 0)
                 .writeNumberProperty("available", account.openingBalance() + account.creditLimit()).writeEndObject();
     }
 
-    static String existing(String id) {
-        if (!Syntax.isAccount(id)) throw Refusals.noAccount(id);
-        return id;
+    /** Writes a balance as a number, and as a string for callers whose parser would round that to a double. */
+    static void exactAndText(JsonGenerator json, String name, BigInteger value) {
+        Documents.exact(json, name, value);
+        json.writeStringProperty(name + "_text", value.toString());
+    }
+
+    private static Handler ifNamed(Handler handler) {
+        return request -> Precedents.read(request.gateway(), request.parameter(), () -> handler.handle(request));
     }
 
     private static CompletableFuture<AccountView> view(Request request) {
-        String id = existing(request.parameter());
+        String id = request.parameter();
         return request.gateway().account(id).thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(id)));
     }
 
@@ -46,19 +50,21 @@ final class AccountRoutes {
         Long asOf = Times.parse(request.query("as_of"), "as_of");
         if (asOf != null) return accountAsOf(request, asOf);
         return view(request).thenApply(view -> Response.json(200, json -> {
-            begin(json, view.definition(), view.balance(), view.subAccounts());
-            exact(json, "held", view.held());
-            exact(json, "owed", view.owed());
-            exact(json, "available", view.available());
+            begin(json, view.definition(), view.balance(), view.subAccounts())
+                    .writeStringProperty("balance_text", view.balance().toString());
+            exactAndText(json, "held", view.held());
+            exactAndText(json, "owed", view.owed());
+            exactAndText(json, "available", view.available());
             json.writeEndObject();
         }));
     }
 
     private static CompletableFuture<Response> accountAsOf(Request request, long asOf) {
-        String id = existing(request.parameter());
+        String id = request.parameter();
         return request.gateway().balanceAt(id, asOf).thenCombine(view(request), (found, view) -> {
             Balance past = found.orElseThrow(() -> Refusals.noAccount(id));
             return Response.json(200, json -> begin(json, view.definition(), past.balance(), view.subAccounts())
+                    .writeStringProperty("balance_text", past.balance().toString())
                     .writeStringProperty("as_of", Times.format(asOf)).writeEndObject());
         });
     }
@@ -68,19 +74,19 @@ final class AccountRoutes {
         json.writeStringProperty("id", account.id());
         json.writeStringProperty("kind", Documents.word(account.kind()));
         json.writeStringProperty("currency", account.currency());
-        exact(json, "balance", balance);
+        Documents.exact(json, "balance", balance);
         return json.writeNumberProperty("credit_limit", account.creditLimit())
                 .writeNumberProperty("sub_accounts", parts);
     }
 
     private static CompletableFuture<Response> subAccounts(Request request) {
         request.query();
-        String id = existing(request.parameter());
+        String id = request.parameter();
         return request.gateway().subAccounts(id).thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(id)))
                 .thenApply(parts -> Documents.list(parts, (json, part) -> {
                     json.writeStartObject().writeNumberProperty("shard", part.shard());
-                    exact(json, "balance", part.balance());
-                    exact(json, "rights", part.rights());
+                    exactAndText(json, "balance", part.balance());
+                    exactAndText(json, "rights", part.rights());
                     json.writeEndObject();
                 }));
     }
@@ -88,7 +94,7 @@ final class AccountRoutes {
     private static CompletableFuture<Response> statement(Request request) {
         Query query = request.query("from", "to", "cursor", "limit");
         Paging paging = Paging.of(query);
-        String id = existing(request.parameter());
+        String id = request.parameter();
         Ids ids = request.gateway().ids();
         return request.gateway()
                 .statement(id, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(), paging.limit())
@@ -96,8 +102,8 @@ final class AccountRoutes {
                 .thenApply(statement -> Response.json(200, json -> {
                     Paging.write(json.writeStartObject(), statement.page(),
                             (out, row) -> Documents.statementRow(out, ids, row, id));
-                    exact(json, "opening_balance", statement.opening());
-                    exact(json, "closing_balance", statement.closing());
+                    exactAndText(json, "opening_balance", statement.opening());
+                    exactAndText(json, "closing_balance", statement.closing());
                     json.writeStringProperty("as_of", Times.format(statement.asOf())).writeEndObject();
                 }));
     }

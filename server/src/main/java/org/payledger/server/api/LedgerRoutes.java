@@ -45,7 +45,7 @@ final class LedgerRoutes {
                 .thenApply(page -> Paging.response(page, (json, row) -> {
                     json.writeStartObject().writeStringProperty("id", row.id());
                     json.writeStringProperty("currency", row.currency());
-                    Documents.exact(json, "balance", row.balance());
+                    AccountRoutes.exactAndText(json, "balance", row.balance());
                     json.writeEndObject();
                 }));
     }

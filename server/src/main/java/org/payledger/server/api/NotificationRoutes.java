@@ -1,6 +1,8 @@
 package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Fields;
@@ -20,15 +22,18 @@ final class NotificationRoutes {
             verifier.verify(request);
             return deliver(request, Fields.parse(request.body())).thenApply(Answer::response);
         });
-        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC, request -> {
+        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC, request -> Answer.batch(request, () -> {
             verifier.verify(request);
-            return Answer.batch(request.fields("notifications").array("notifications"), "notifications",
-                    item -> deliver(request, Fields.item(item, "each of 'notifications'")));
-        });
+            return request.fields("notifications");
+        }, "notifications", item -> deliver(request, Fields.item(item, "each of 'notifications'"))));
     }
 
     private static CompletableFuture<Answer> deliver(Request request, Fields body) {
-        return Notification.read(body).deliver(request.gateway(), request::wanted)
+        Notification notification = Notification.read(body);
+        Supplier<CompletableFuture<Delivery>> delivery = () -> notification.deliver(request.gateway(), request::wanted);
+        return (notification.byKey()
+                ? IdempotencyKey.of(notification.payment(), "'payment_key'").ifUsable(request.gateway(), delivery)
+                : delivery.get())
                 .thenApply(outcome -> switch (outcome) {
                     case APPLIED, CONTRADICTED -> APPLIED;
                     case PARKED -> PARKED;

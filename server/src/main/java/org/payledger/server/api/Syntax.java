@@ -11,6 +11,7 @@ import org.payledger.server.http.Problem;
 
 /** The forms of the API's values. */
 public final class Syntax {
+    static final String CURRENCY_RULE = "must be an ISO 4217 code in upper case, such as USD";
     private static final int ACCOUNT_ID_CHARACTERS = 128;
     private static final int KEY_CHARACTERS = 255;
     private static final int LABELS = 20;
@@ -25,11 +26,10 @@ public final class Syntax {
         return fields.integer(name, least, Checks.MAX_AMOUNT);
     }
 
+    /** {@link Precedents} decides whether a code that is not listed may be used. */
     static String currency(Fields fields) {
         String currency = fields.string("currency");
-        if (!Currencies.DECIMALS.containsKey(currency)) {
-            throw fields.invalid("currency", "must be an ISO 4217 code in upper case, such as USD");
-        }
+        if (!Currencies.isCode(currency)) throw fields.invalid("currency", CURRENCY_RULE);
         return currency;
     }
 
@@ -58,7 +58,7 @@ public final class Syntax {
         String debtor = Accounts.debtorOf(id);
         if (isPlainAccount(debtor)) return true;
         AccountDefinition builtIn = Accounts.builtIn(debtor);
-        return builtIn != null && Currencies.DECIMALS.containsKey(builtIn.currency());
+        return builtIn != null && Currencies.isCode(builtIn.currency());
     }
 
     private static boolean isPlainAccount(String id) {
@@ -87,18 +87,6 @@ public final class Syntax {
     static String key(String key, String source) {
         if (!isKey(key)) throw Problem.invalid(source + " " + KEY_RULE);
         return key;
-    }
-
-    /** The text of a header that is either bare or an RFC 9651 string. */
-    static String unquote(String header) {
-        int end = header.length() - 1;
-        if (end < 1 || header.charAt(0) != '"' || header.charAt(end) != '"') return header;
-        StringBuilder text = new StringBuilder(end);
-        for (int i = 1; i < end; i++) {
-            boolean escape = header.charAt(i) == '\\' && i + 1 < end && "\\\"".indexOf(header.charAt(i + 1)) >= 0;
-            text.append(header.charAt(escape ? ++i : i));
-        }
-        return text.toString();
     }
 
     static Metadata metadata(Fields fields) {

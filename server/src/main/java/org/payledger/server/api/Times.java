@@ -1,12 +1,14 @@
 package org.payledger.server.api;
 
+import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -14,7 +16,13 @@ import org.payledger.server.http.Query;
 /** Ledger times, which are microseconds since 1970, as RFC 3339 text. */
 public final class Times {
     private static final long MICROS = 1_000_000;
-    private static final int LAST_YEAR = 9999;
+    /**
+     * The JDK's parser refuses leap seconds, long fractions and offsets over 18 hours. An offset's plus sign arrives as a
+     * space unless the caller escaped it.
+     */
+    private static final Pattern RFC_3339 = Pattern.compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[Tt ](?<hour>\\d\\d):(?<minute>\\d\\d)"
+            + "(?::(?<second>[0-5]\\d|60)(?:\\.(?<fraction>\\d+))?)?"
+            + "(?:[Zz]|(?<sign>[-+ ])(?<zoneHour>[01]\\d|2[0-3]):(?<zoneMinute>[0-5]\\d))");
     private static final DateTimeFormatter SECONDS = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
@@ -38,20 +46,31 @@ public final class Times {
     /** A time in a query, rounded down. One before 1970 is read as 1970, when every ledger was empty. */
     static @Nullable Long parse(Query query, String name) {
         String text = query.get(name);
-        // An offset's plus sign arrives as a space unless the caller escaped it.
-        return text == null ? null : parse(text.replace(' ', '+'), name);
+        return text == null ? null : parse(text, name);
     }
 
     /** The time in a parameter or field of this name. */
     static long parse(String text, String name) {
+        Matcher time = RFC_3339.matcher(text);
         try {
-            OffsetDateTime time = OffsetDateTime.parse(text);
-            if (time.getYear() > LAST_YEAR) throw Problem.invalid(Problem.quote(name) + " is in the future");
-            return time.toEpochSecond() < 0
-                    ? 0
-                    : time.toEpochSecond() * MICROS + TimeUnit.NANOSECONDS.toMicros(time.getNano());
-        } catch (DateTimeParseException e) {
-            throw Problem.invalid(Problem.quote(name) + " must be an RFC 3339 time, such as 2027-01-05T14:30:00Z");
+            if (time.matches()) return Math.max(0, micros(time));
+        } catch (DateTimeException _) {
+            // Its date does not exist.
         }
+        throw Problem.invalid(Problem.quote(name) + " must be an RFC 3339 time, such as 2027-01-05T14:30:00Z");
+    }
+
+    /** Ledger time has no leap seconds, so all of one is the last microsecond before it. */
+    private static long micros(Matcher time) {
+        int second = number(time, "second");
+        String fraction = second == 60 ? "999999" : Objects.requireNonNullElse(time.group("fraction"), "") + "000000";
+        long local = LocalDate.parse(time.group("date"))
+                .atTime(number(time, "hour"), number(time, "minute"), Math.min(second, 59)).toEpochSecond(ZoneOffset.UTC);
+        long offset = 3600L * number(time, "zoneHour") + 60L * number(time, "zoneMinute");
+        return (local + ("-".equals(time.group("sign")) ? offset : -offset)) * MICROS + Long.parseLong(fraction, 0, 6, 10);
+    }
+
+    private static int number(Matcher time, String group) {
+        return time.group(group) == null ? 0 : Integer.parseInt(time.group(group));
     }
 }

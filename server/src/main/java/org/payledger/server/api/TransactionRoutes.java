@@ -91,13 +91,13 @@ final class TransactionRoutes {
         if ((key == null ? 0 : 1) + (merchant == null ? 0 : 1) + (customer == null ? 0 : 1) != 1) {
             throw Problem.invalid("the query needs exactly one of 'key', 'merchant' and 'customer'");
         }
-        if (key != null) return byKey(request, Syntax.key(key, "'key'"));
-        String account = AccountRoutes.existing(merchant != null ? merchant : Objects.requireNonNull(customer));
+        if (key != null) return IdempotencyKey.of(key, "'key'").ifUsable(request.gateway(), () -> byKey(request, key));
+        String account = merchant != null ? merchant : Objects.requireNonNull(customer);
         Paging paging = Paging.of(query);
         Ids ids = request.gateway().ids();
-        return request.gateway()
+        return Precedents.read(request.gateway(), account, () -> request.gateway()
                 .payments(account, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(),
-                        paging.limit())
+                        paging.limit()))
                 .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(account)))
                 .thenApply(page -> inRole(page, account, merchant != null))
                 .thenApply(page -> Paging.response(page,

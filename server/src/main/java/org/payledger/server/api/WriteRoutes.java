@@ -2,8 +2,12 @@ package org.payledger.server.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -38,7 +42,7 @@ final class WriteRoutes {
     private CompletableFuture<Response> single(Request request, Orders kind) {
         String header = request.header(Request.IDEMPOTENCY_KEY);
         if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
-        String key = Syntax.key(Syntax.unquote(header), "the header Idempotency-Key");
+        IdempotencyKey key = IdempotencyKey.ofHeader(header);
         Fields body = Fields.parse(kind == Orders.VOID && request.body().length == 0 ? NO_FIELDS : request.body());
         return submit(request, kind, request.parameter(), key, body).thenApply(answer -> {
             if (kind == Orders.PAYMENT) traffic.time(request.startNanos());
@@ -48,7 +52,7 @@ final class WriteRoutes {
 
     private CompletableFuture<Response> batch(Request request) {
         boolean[] hasPayments = {false};
-        return Answer.batch(request.fields("requests").array("requests"), "requests", element -> {
+        return Answer.batch(request, () -> request.fields("requests"), "requests", element -> {
             Fields item = Fields.item(element, "each of 'requests'").only("path", "key", "body");
             hasPayments[0] |= item.string("path").equals(Orders.PAYMENT.path());
             return item(request, item);
@@ -68,20 +72,24 @@ final class WriteRoutes {
         }
         for (Orders kind : ORDERS) {
             if (kind.path().equals(path))
-                return submit(request, kind, id, Syntax.key(item, "key"), item.object("body"));
+                return submit(request, kind, id, IdempotencyKey.of(item.string("key"), "'key'"), item.object("body"));
         }
         throw item.invalid("path", "must be /v1/accounts or the path of a keyed request, such as /v1/payments");
     }
 
     private static CompletableFuture<Answer> createAccount(Request request, Fields body) {
-        return request.gateway().createAccount(Orders.definition(body))
+        AccountDefinition definition = Orders.definition(body);
+        return Precedents.create(request.gateway(), definition, () -> request.gateway().createAccount(definition))
                 .thenApply(outcome -> Answer.of(outcome, account -> json -> AccountRoutes.writeNew(json, account)));
     }
 
-    private CompletableFuture<Answer> submit(Request request, Orders kind, String id, String key, Fields body) {
-        Ids ids = request.gateway().ids();
+    private CompletableFuture<Answer> submit(Request request, Orders kind, String id, IdempotencyKey key, Fields body) {
+        Gateway gateway = request.gateway();
+        Ids ids = gateway.ids();
         Order order = kind.read(body, id, ids);
-        return attempts.get().submit(request, key, order).handle((outcome, failure) -> {
+        CompletableFuture<Outcome<Recorded>> decided = key.ifUsable(gateway, () -> Precedents.submit(gateway, key.text(), order,
+                () -> attempts.get().submit(request, key.text(), order)));
+        return decided.handle((outcome, failure) -> {
             Answer answer = failure != null
                     ? Answer.of(failure)
                     : Answer.of(outcome, recorded -> json -> Documents.created(json, ids, recorded));

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class Caretaker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
     private static final Duration PERIOD = Duration.ofMillis(100);
+    private static final Duration ELECTING = Duration.ofSeconds(10);
 
     private record Tended(Steward steward, Chore chore) {}
 
@@ -29,6 +30,8 @@ public final class Caretaker implements AutoCloseable {
     private final Map<Integer, Tended> tended = new ConcurrentHashMap<>();
     private final Chore following;
     private final Chore saving;
+    private final long startedNanos = System.nanoTime();
+    private volatile boolean everCaughtUp;
     private long followedVersion;
     private long savedVersion;
 
@@ -45,12 +48,31 @@ public final class Caretaker implements AutoCloseable {
 
     /** Whether every replica that this node is meant to keep has caught up. One that is still being copied is not counted. */
     public boolean isCaughtUp() {
+        return shardsBehind().isEmpty();
+    }
+
+    /**
+     * Whether callers should be sent here. A shard that is down is down through every node, so it counts against none,
+     * as long as some other shard serves. A node that has just started first gives its shards time to elect.
+     */
+    public boolean canServe() {
+        List<Integer> behind = shardsBehind();
+        if (behind.isEmpty()) return true;
+        if (!everCaughtUp && System.nanoTime() - startedNanos < ELECTING.toNanos()) return false;
         ClusterMap map = node.maps().current();
-        return hosts.all().stream().allMatch(host -> {
+        boolean othersAreAhead = behind.stream().anyMatch(shard -> map.holdersOf(shard).stream()
+                .anyMatch(holder -> holder != node.self() && node.gossip().isFitToLead(holder, shard)));
+        return !othersAreAhead && (node.gossip().hearsOfALeader()
+                || hosts.all().stream().anyMatch(host -> host.replica().status().caughtUp()));
+    }
+
+    private List<Integer> shardsBehind() {
+        ClusterMap map = node.maps().current();
+        return hosts.all().stream().filter(host -> {
             Placement placement = map.placements().get(host.number());
-            return host.replica().status().caughtUp() || !placement.members().contains(node.self())
-                    || !placement.goal().contains(node.self());
-        });
+            return !host.replica().status().caughtUp() && placement.members().contains(node.self())
+                    && placement.goal().contains(node.self());
+        }).map(ShardHost::number).toList();
     }
 
     /** Stops following the map, and hands over the shards that this node leads. The replicas stay open. */
@@ -69,6 +91,7 @@ public final class Caretaker implements AutoCloseable {
 
     private void follow() throws IOException {
         ClusterMap map = node.maps().current();
+        if (!everCaughtUp && !hosts.all().isEmpty() && isCaughtUp()) everCaughtUp = true;
         founding.prepare();
         if (map.version() == followedVersion) return;
         openReplicas(map);

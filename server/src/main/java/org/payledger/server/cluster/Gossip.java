@@ -96,6 +96,11 @@ public final class Gossip {
         return contact(node).answering;
     }
 
+    /** Whether some neighbour has a replica that is caught up, which shows that some shard has a leader. */
+    boolean hearsOfALeader() {
+        return contacts.values().stream().anyMatch(contact -> contact.answering && !contact.fitToLead.isEmpty());
+    }
+
     boolean isFitToLead(int node, int shard) {
         return contact(node).answering && contact(node).fitToLead.contains(shard);
     }

@@ -1,10 +1,10 @@
 package org.payledger.server.http;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -32,13 +32,20 @@ final class Admission {
 
     static final long WAIT_NANOS = MILLISECONDS.toNanos(500);
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(250);
-    /** The time for refusals in one turn. It is apart from that for starting requests, which refusals must never use up. */
-    private static final long REFUSING_NANOS = MICROSECONDS.toNanos(125);
+    /** A caller's turn ends once it has started this cost, on one connection or on many. */
+    static final int TURN_BYTES = 64 << 10;
 
     private record Ticket(Waiter waiter, long sinceNanos) {}
 
     /** The requests of one caller, oldest first. */
-    private record Line(Object caller, ArrayDeque<Ticket> tickets) {}
+    private static final class Line {
+        final Object caller;
+        final ArrayDeque<Ticket> tickets = new ArrayDeque<>();
+
+        Line(Object caller) {
+            this.caller = caller;
+        }
+    }
 
     private final Lane lane;
     private final long leastRoom;
@@ -48,6 +55,7 @@ final class Admission {
     /** The same lines, in the order of their turns. */
     private final ArrayDeque<Line> turns = new ArrayDeque<>();
     private long underWay;
+    private long startedInTurn;
     private double finishedLately;
     private long nowNanos;
 
@@ -69,19 +77,11 @@ final class Admission {
     void join(Object caller, Waiter waiter) {
         Line line = lines.get(caller);
         if (line == null) {
-            line = new Line(caller, new ArrayDeque<>());
+            line = new Line(caller);
             lines.put(caller, line);
             turns.add(line);
         }
         line.tickets.add(new Ticket(waiter, nowNanos));
-    }
-
-    /** Starts and refuses what is due, as far as one turn allows, and returns whether more may be due already. */
-    boolean serve() {
-        if (turns.isEmpty()) return false;
-        boolean moreToStart = startSome();
-        boolean moreToRefuse = refuseSome();
-        return moreToStart || moreToRefuse;
     }
 
     boolean hasWaiters() {
@@ -99,6 +99,7 @@ final class Admission {
 
     void started(int cost) {
         underWay += cost;
+        startedInTurn += cost;
     }
 
     /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
@@ -107,30 +108,34 @@ final class Admission {
         if (served) finishedLately += cost;
     }
 
-    private boolean startSome() {
+    /** Starts what fits in the room and in the lane's slice of a turn, and returns whether more would fit in the room. */
+    boolean startSome() {
+        if (turns.isEmpty()) return false;
         long begun = stopwatch.getAsLong();
         while (!turns.isEmpty() && hasRoom()) {
-            Line line = turns.remove();
+            Line line = turns.element();
             Ticket next = waited(line) > WAIT_NANOS / 2 ? line.tickets.removeLast() : line.tickets.removeFirst();
-            endTurnOf(line);
             if (next.waiter.isWaiting()) next.waiter.start();
+            if (line.tickets.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
             if (stopwatch.getAsLong() - begun > lane.sliceNanos) return !turns.isEmpty() && hasRoom();
         }
         return false;
     }
 
-    private boolean refuseSome() {
+    /** Refuses those that have waited too long, for about this long at most, and returns whether some are left. */
+    boolean refuseSome(long sliceNanos) {
+        if (turns.isEmpty()) return false;
         long begun = stopwatch.getAsLong();
-        for (int unseen = turns.size(); unseen > 0; unseen--) {
-            Line line = turns.remove();
-            boolean timeLeft = true;
-            while (timeLeft && !line.tickets.isEmpty() && waited(line) >= WAIT_NANOS) {
+        for (Line line : List.copyOf(turns)) {
+            while (!line.tickets.isEmpty() && waited(line) >= WAIT_NANOS) {
+                if (stopwatch.getAsLong() - begun > sliceNanos) return true;
                 Waiter stale = line.tickets.removeFirst().waiter;
                 if (stale.isWaiting()) stale.refuse();
-                timeLeft = stopwatch.getAsLong() - begun <= REFUSING_NANOS;
             }
-            endTurnOf(line);
-            if (!timeLeft) return true;
+            if (line.tickets.isEmpty()) {
+                lines.remove(line.caller);
+                turns.remove(line);
+            }
         }
         return false;
     }
@@ -139,7 +144,9 @@ final class Admission {
         return nowNanos - line.tickets.getFirst().sinceNanos;
     }
 
-    private void endTurnOf(Line line) {
+    private void endTurn() {
+        Line line = turns.remove();
+        startedInTurn = 0;
         if (line.tickets.isEmpty()) {
             lines.remove(line.caller);
         } else {

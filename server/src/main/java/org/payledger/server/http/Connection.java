@@ -33,10 +33,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int PIPELINE_BYTES = 1 << 20;
     /** The socket is not read while this much waits to be parsed, or eight times as much of a body. */
     private static final int UNPARSED_BYTES = 32 << 10;
-    /** One turn of one connection ends after this many parts or requests, or once it has started this cost. */
+    /** One turn of one connection ends after this many parts or requests at most. */
     private static final int TURN_STEPS = 32;
-    private static final int TURN_BYTES = 64 << 10;
     private static final int LINGER_SECONDS = 2;
+
+    /** A caller's connections that pipeline deeply wait apart from its others, which often belong to other programs. */
+    private record Backlog(Object caller) {}
 
     private final SocketChannel channel;
     private final Loop loop;
@@ -156,7 +158,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 answer(next, BUSY);
             next = parse();
             if (next == null) break;
-            boolean more = steps < TURN_STEPS && underWayBytes + outbox.heldBytes() - costBefore < TURN_BYTES;
+            boolean more = steps < TURN_STEPS && underWayBytes + outbox.heldBytes() - costBefore < Admission.TURN_BYTES;
             Admission lane = loop.admission(next.lane);
             boolean follows = (next.lane == first.lane && next.caller.equals(first.caller))
                     || (admitted && lane.hasRoom() && !lane.hasWaiters());
@@ -171,7 +173,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void lineUp(Exchange exchange) {
         if (exchange.seeksKey) return;
-        loop.admission(exchange.lane).join(exchange.caller, exchange);
+        boolean backlog = reader != null && reader.unparsedBytes() > UNPARSED_BYTES / 4;
+        loop.admission(exchange.lane).join(backlog ? new Backlog(exchange.caller) : exchange.caller, exchange);
         loop.wake();
     }
 

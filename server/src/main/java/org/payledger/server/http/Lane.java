@@ -26,4 +26,9 @@ public enum Lane {
         this.sliceNanos = TimeUnit.MICROSECONDS.toNanos(sliceMicros);
         this.grows = grows;
     }
+
+    /** Whether it waits while a lane before it is short of time. */
+    boolean yields() {
+        return this == READS || this == LISTS;
+    }
 }

@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DateFormatter;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Queue;
@@ -23,6 +22,16 @@ final class Loop {
     private static final long STRANGERS_SLICE_NANOS = MICROSECONDS.toNanos(250);
     /** While requests wait, a turn comes at least this often. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+    /**
+     * Refusals get this fraction of the time since the last turn, so that they are prompt but never stop the work. A flood
+     * that needs more is left waiting.
+     */
+    private static final int REFUSING_SHARE = 8;
+    private static final long LEAST_REFUSING_NANOS = MICROSECONDS.toNanos(125);
+    private static final long MOST_REFUSING_NANOS = MICROSECONDS.toNanos(4000);
+    /** One turn in this many serves every lane, whatever is left of more urgent work. */
+    private static final int TURNS_PER_CHANCE = 8;
+    private static final List<Lane> LANES = List.of(Lane.values());
 
     private final EventLoop eventLoop;
     private final Gateway gateway;
@@ -32,6 +41,7 @@ final class Loop {
     private final Queue<Connection> readyKnown = new ArrayDeque<>();
     private final Queue<Connection> readyStrangers = new ArrayDeque<>();
     private final Runnable turn = this::turn;
+    private long turns;
     private boolean turnDue;
     private boolean tickDue;
     private boolean freeing;
@@ -44,7 +54,7 @@ final class Loop {
         this.eventLoop = eventLoop;
         this.gateway = gateway;
         occupancy = new Occupancy(memoryBytes);
-        lanes = Arrays.stream(Lane.values())
+        lanes = LANES.stream()
                 .map(lane -> new Admission(lane, roomBytes, memoryBytes / 4, System::nanoTime)).toList();
     }
 
@@ -94,15 +104,22 @@ final class Loop {
         eventLoop.execute(turn);
     }
 
+    /**
+     * Answers go before new requests, and payments before reads: what comes later in that order waits while anything
+     * earlier has work left. So under overload requests wait in line, where they can be refused.
+     */
     private void turn() {
         boolean more = false;
         try {
-            keepTime();
+            long refusingNanos = Math.clamp(keepTime() / REFUSING_SHARE, LEAST_REFUSING_NANOS, MOST_REFUSING_NANOS);
+            boolean forAll = ++turns % TURNS_PER_CHANCE == 0;
             proceed(readyKnown, KNOWN_SLICE_NANOS);
             proceed(readyStrangers, STRANGERS_SLICE_NANOS);
-            anyWaited = false;
-            for (Admission lane : lanes) {
-                more |= lane.serve();
+            boolean behind = false;
+            for (Lane lane : LANES) {
+                boolean yields = !readyKnown.isEmpty() || (behind && lane.yields());
+                if (forAll || !yields) behind |= admission(lane).startSome();
+                more |= admission(lane).refuseSome(lane.grows ? refusingNanos : refusingNanos / 4);
             }
         } finally {
             planNextTurn(more);
@@ -110,6 +127,7 @@ final class Loop {
     }
 
     private void planNextTurn(boolean more) {
+        anyWaited = false;
         for (Admission lane : lanes) {
             anyWaited |= lane.hasWaiters();
             more |= lane.hasWaiters() && lane.hasRoom();
@@ -136,8 +154,9 @@ final class Loop {
         }
     }
 
+    /** Returns the time since the last turn began. */
     @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
-    private void keepTime() {
+    private long keepTime() {
         long now = System.nanoTime();
         // A pause of the whole process, as for loading classes, is no overload, so it does not use up anyone's wait.
         long elapsed = anyWaited ? Math.min(now - turnedNanos, 4 * TICK_NANOS) : now - turnedNanos;
@@ -146,8 +165,10 @@ final class Loop {
             lane.advance(elapsed);
         }
         long millis = System.currentTimeMillis();
-        if (millis / 1000 == dateSecond) return;
-        dateSecond = millis / 1000;
-        dateLine = "Date: " + DateFormatter.format(new Date(millis)) + "\r\n";
+        if (millis / 1000 != dateSecond) {
+            dateSecond = millis / 1000;
+            dateLine = "Date: " + DateFormatter.format(new Date(millis)) + "\r\n";
+        }
+        return elapsed;
     }
 }

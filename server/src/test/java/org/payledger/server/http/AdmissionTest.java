@@ -63,7 +63,8 @@ class AdmissionTest {
                 admission.finished(COST, true);
             }
             eachMillisecond.run();
-            admission.serve();
+            admission.startSome();
+            admission.refuseSome(1);
         }
     }
 

@@ -1,0 +1,53 @@
+package org.payledger.server.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.http.Problem;
+
+/**
+ * An idempotency key as a caller spelled it. HTTP trims a header's spaces and gives its quotes a meaning, and JSON does
+ * neither, so a key that has a space at either end or begins with a quote could be read in two ways and pay twice. Such
+ * a spelling is refused wherever it arrives, unless the ledger already has an answer under it. It is never normalised,
+ * since the retry of a request that was recorded as spelled would then pay again.
+ *
+ * @param source where it came from, for errors
+ */
+record IdempotencyKey(String text, boolean ambiguous, String source) {
+    private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\[\"\\\\])*+\"");
+
+    /** A key in a body or a query. */
+    static IdempotencyKey of(String text, String source) {
+        Syntax.key(text, source);
+        return new IdempotencyKey(text, text.startsWith(" ") || text.endsWith(" ") || text.startsWith("\""), source);
+    }
+
+    /** The header is bare, or exactly one RFC 9651 string. */
+    static IdempotencyKey ofHeader(String header) {
+        IdempotencyKey key = of(unquote(header), "the header Idempotency-Key");
+        boolean misquoted = header.startsWith("\"") && !QUOTED.matcher(header).matches();
+        return misquoted ? new IdempotencyKey(key.text, true, key.source) : key;
+    }
+
+    /** Does what the request asks, if this spelling may be used. */
+    <T> CompletableFuture<T> ifUsable(Gateway gateway, Supplier<CompletableFuture<T>> action) {
+        if (!ambiguous) return action.get();
+        return gateway.findByKey(text).thenCompose(recorded -> {
+            if (recorded.isPresent()) return action.get();
+            throw Problem.invalid(source + " could be read in two ways: a key may not begin or end with a space, nor"
+                    + " begin with a double quote, and nothing may follow a header's closing quote");
+        });
+    }
+
+    private static String unquote(String header) {
+        int end = header.length() - 1;
+        if (end < 1 || header.charAt(0) != '"' || header.charAt(end) != '"') return header;
+        StringBuilder text = new StringBuilder(end);
+        for (int i = 1; i < end; i++) {
+            boolean escape = header.charAt(i) == '\\' && i + 1 < end && "\\\"".indexOf(header.charAt(i + 1)) >= 0;
+            text.append(header.charAt(escape ? ++i : i));
+        }
+        return text.toString();
+    }
+}
