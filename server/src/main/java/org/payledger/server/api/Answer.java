@@ -55,11 +55,13 @@ record Answer(int status, boolean replayed, Json.Body body) {
         };
         return request.body().length <= QUICKLY_PARSED_BYTES
                 ? run.apply(read.get())
-                : CompletableFuture.supplyAsync(read, Thread::startVirtualThread).thenComposeAsync(run, request.eventLoop());
+                : CompletableFuture.supplyAsync(read, Thread::startVirtualThread).thenComposeAsync(run,
+                        request.eventLoop());
     }
 
     /** Starts as many items as fit in a slice of this turn, and the rest in later ones. */
-    private static void startFrom(int first, List<?> items, Function<Object, CompletableFuture<Answer>> start, Batch batch,
+    private static void startFrom(int first, List<?> items, Function<Object, CompletableFuture<Answer>> start,
+            Batch batch,
             EventLoop loop) {
         long begun = System.nanoTime();
         for (int i = first; i < items.size(); i++) {

@@ -36,7 +36,8 @@ final class Precedents {
 
     static <T> CompletableFuture<T> submit(Gateway gateway, String key, Order order,
             Supplier<CompletableFuture<T>> action) {
-        if (order instanceof Order.Payment payment && isListed(payment.currency()) && isListedAccount(payment.customer())
+        if (order instanceof Order.Payment payment && isListed(payment.currency())
+                && isListedAccount(payment.customer())
                 && isListedAccount(payment.merchant())) {
             return action.get();
         }
@@ -96,7 +97,8 @@ final class Precedents {
             return builtIn.currency().equals(use.currency) ? hasEntries(gateway, use.account) : completedFuture(false);
         }
         return gateway.account(use.account)
-                .thenApply(found -> found.filter(view -> view.definition().currency().equals(use.currency)).isPresent());
+                .thenApply(
+                        found -> found.filter(view -> view.definition().currency().equals(use.currency)).isPresent());
     }
 
     private static CompletableFuture<Boolean> hasEntries(Gateway gateway, String account) {

@@ -20,9 +20,10 @@ public final class Times {
      * The JDK's parser refuses leap seconds, long fractions and offsets over 18 hours. An offset's plus sign arrives as a
      * space unless the caller escaped it.
      */
-    private static final Pattern RFC_3339 = Pattern.compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[Tt ](?<hour>\\d\\d):(?<minute>\\d\\d)"
-            + "(?::(?<second>[0-5]\\d|60)(?:\\.(?<fraction>\\d+))?)?"
-            + "(?:[Zz]|(?<sign>[-+ ])(?<zoneHour>[01]\\d|2[0-3]):(?<zoneMinute>[0-5]\\d))");
+    private static final Pattern RFC_3339 = Pattern
+            .compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[Tt ](?<hour>\\d\\d):(?<minute>\\d\\d)"
+                    + "(?::(?<second>[0-5]\\d|60)(?:\\.(?<fraction>\\d+))?)?"
+                    + "(?:[Zz]|(?<sign>[-+ ])(?<zoneHour>[01]\\d|2[0-3]):(?<zoneMinute>[0-5]\\d))");
     private static final DateTimeFormatter SECONDS = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
@@ -65,9 +66,11 @@ public final class Times {
         int second = number(time, "second");
         String fraction = second == 60 ? "999999" : Objects.requireNonNullElse(time.group("fraction"), "") + "000000";
         long local = LocalDate.parse(time.group("date"))
-                .atTime(number(time, "hour"), number(time, "minute"), Math.min(second, 59)).toEpochSecond(ZoneOffset.UTC);
+                .atTime(number(time, "hour"), number(time, "minute"), Math.min(second, 59))
+                .toEpochSecond(ZoneOffset.UTC);
         long offset = 3600L * number(time, "zoneHour") + 60L * number(time, "zoneMinute");
-        return (local + ("-".equals(time.group("sign")) ? offset : -offset)) * MICROS + Long.parseLong(fraction, 0, 6, 10);
+        return (local + ("-".equals(time.group("sign")) ? offset : -offset)) * MICROS
+                + Long.parseLong(fraction, 0, 6, 10);
     }
 
     private static int number(Matcher time, String group) {

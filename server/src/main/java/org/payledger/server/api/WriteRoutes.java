@@ -87,8 +87,9 @@ final class WriteRoutes {
         Gateway gateway = request.gateway();
         Ids ids = gateway.ids();
         Order order = kind.read(body, id, ids);
-        CompletableFuture<Outcome<Recorded>> decided = key.ifUsable(gateway, () -> Precedents.submit(gateway, key.text(), order,
-                () -> attempts.get().submit(request, key.text(), order)));
+        CompletableFuture<Outcome<Recorded>> decided = key.ifUsable(gateway,
+                () -> Precedents.submit(gateway, key.text(), order,
+                        () -> attempts.get().submit(request, key.text(), order)));
         return decided.handle((outcome, failure) -> {
             Answer answer = failure != null
                     ? Answer.of(failure)

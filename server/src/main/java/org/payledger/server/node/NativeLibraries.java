@@ -17,8 +17,10 @@ final class NativeLibraries {
                 Native.load(dataDirectory.toFile());
             } catch (LinkageError e) {
                 e.addSuppressed(inTemporaryDirectory);
-                throw new IOException("cannot load the zstd library from " + System.getProperty("java.io.tmpdir") + " or "
-                        + dataDirectory + "; mount one of them writable and without noexec", e);
+                throw new IOException(
+                        "cannot load the zstd library from " + System.getProperty("java.io.tmpdir") + " or "
+                                + dataDirectory + "; mount one of them writable and without noexec",
+                        e);
             }
         }
     }

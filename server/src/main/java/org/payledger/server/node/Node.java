@@ -97,6 +97,7 @@ public final class Node implements AutoCloseable {
         Tuning tuning = config.tuningOrDefault();
         started.push(PidFile.claim(directory));
         Disk.createDirectories(directory.data());
+        NativeLibraries.load(directory.data());
         maps = Maps.load(directory);
         var certificates = Certificates.load(directory, config);
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -154,7 +155,7 @@ public final class Node implements AutoCloseable {
         awaitCatchingUp();
         api = keep(ApiServer
                 .start(new ApiServer.Options(listener, loop -> gatewayOn(NettyLoop.of(loop)),
-                        () -> balancers.checked(isReady()), registry,
+                        () -> balancers.checked(isHealthy()), registry,
                         clusterTime, config.apiKeyHash(),
                         config.webhookSecrets(),
                         directory.apiKeys(), new FirstShardTrouble(maps, census)), routes));
@@ -202,10 +203,10 @@ public final class Node implements AutoCloseable {
         return first != null && first.leads();
     }
 
-    private boolean isReady() {
+    private boolean isHealthy() {
         // A leader has a majority, even if a forced quorum has left it no other node to hear from.
         boolean inTouch = gossip.isInTouch() || hosts.all().stream().anyMatch(ShardHost::leads);
-        return api != null && !stopping && inTouch && caretaker.isCaughtUp()
+        return api != null && !stopping && inTouch && caretaker.canServe()
                 && maps.current().member(config.node()).state() != Member.State.REMOVED;
     }
 
@@ -222,7 +223,7 @@ public final class Node implements AutoCloseable {
         }).toList();
         ApiServer listening = api;
         var traffic = listening == null ? new Traffic.Recent(0, 0, 0) : listening.traffic();
-        return new NodeReport(config.node(), VERSION, isReady(), clock.ownMicros(),
+        return new NodeReport(config.node(), VERSION, isHealthy() && caretaker.isCaughtUp(), clock.ownMicros(),
                 Math.round(traffic.paymentsPerSecond()),
                 Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas,
                 auditor.status(), processors.problems());

@@ -53,8 +53,10 @@ class SpellingTest {
     }
 
     private JsonNode payInBatch(String key) {
-        return node.post("/v1/batch", "{'requests':[{'path':'/v1/payments','key':" + Json.mapper().writeValueAsString(key)
-                + ",'body':" + payment(10) + "}]}").json().required("results").required(0);
+        return node
+                .post("/v1/batch", "{'requests':[{'path':'/v1/payments','key':" + Json.mapper().writeValueAsString(key)
+                        + ",'body':" + payment(10) + "}]}")
+                .json().required("results").required(0);
     }
 
     private Answer lookUp(String key) {
@@ -102,8 +104,9 @@ class SpellingTest {
         try (Wire wire = new Wire(node.server().address())) {
             StringBuilder requests = new StringBuilder();
             for (long amount : List.of(10, 10, 20)) {
-                requests.append(new String(Wire.request("POST", "/v1/payments", TestNode.json(payment(amount)).getBytes(UTF_8),
-                        TestNode.bearer(TestNode.ROOT_KEY), "Idempotency-Key: k"), UTF_8));
+                requests.append(
+                        new String(Wire.request("POST", "/v1/payments", TestNode.json(payment(amount)).getBytes(UTF_8),
+                                TestNode.bearer(TestNode.ROOT_KEY), "Idempotency-Key: k"), UTF_8));
             }
             Answer first = wire.send(requests.toString()).read();
             Answer retry = wire.read();
@@ -173,7 +176,8 @@ class SpellingTest {
         String item = "{'path':'/v1/payments','key':'k%d','body':"
                 + payment(1).replace("}", ",'metadata':{'a':'" + "x".repeat(500) + "'}}}");
         List<String> items = IntStream.range(0, 1000).mapToObj(item::formatted).toList();
-        JsonNode results = node.post("/v1/batch", "{'requests':[" + String.join(",", items) + "]}").json().required("results");
+        JsonNode results = node.post("/v1/batch", "{'requests':[" + String.join(",", items) + "]}").json()
+                .required("results");
         assertThat(results).hasSize(1000).allMatch(result -> result.required("status").asInt() == 201);
         assertThat(node.balance("c")).isZero();
     }

@@ -132,6 +132,35 @@ class ConsoleTest {
     }
 
     @Test
+    void showsTheFirstNoteToAnOperatorWhoClosesAnExceptionSecond() {
+        client.report(Notification.succeeded("evt", "web-raced")).join();
+        await("//nav/a[.='Exceptions']").click();
+        WebElement note = await("//tr[contains(., 'web-raced')]//input");
+        String id = client.openExceptions().stream().filter(open -> open.subject().equals("web-raced")).findAny()
+                .orElseThrow().id();
+        client.post("/v1/exceptions/" + id + "/close", Map.of("note", "first note"));
+        note.sendKeys("second note\n");
+        assertThat(await("//tr[contains(., 'web-raced')]//p[@role='alert']").getText())
+                .contains("Already closed: first note", "not kept: second note");
+    }
+
+    @Test
+    void showsAllOfARefundThatTheMerchantAndTheFeeShare() {
+        client.createAccount(NewAccount.customer("web-returner", "CHF", 10_000)).join().orThrow();
+        client.createAccount(NewAccount.merchant("web-seller", "CHF")).join().orThrow();
+        Payment paid = client.pay("web-sale", new NewPayment("web-returner", "web-seller", 1000, 88, "CHF", Map.of()))
+                .join().orThrow();
+        client.refund("web-return", new NewRefund(paid.id(), 413, "re", Map.of())).join().orThrow();
+        // The page samples the last few seconds of one shard at a time, which a busy machine could let pass.
+        browser.executeScript("""
+                const [real, timeline] = [fetch, `/v1/payments/${arguments[0]}/timeline`];
+                window.fetch = (url, options) => real(url.startsWith('/v1/feed/') ? timeline : url, options);
+                """, paid.id());
+        assertThat(await("//tr[td[.='refund succeeded'] and contains(., 'web-returner')]").getText())
+                .endsWith("4.13 CHF");
+    }
+
+    @Test
     void fitsAThousandNodesOnOneScreenAndNamesThoseInTrouble() {
         browser.executeScript(
                 """
