@@ -43,7 +43,7 @@ final class Trial {
     private final PrintWriter out;
     private final Findings findings = new Findings();
     private final List<Episode> episodes = new ArrayList<>();
-    private final List<Window> crowded = new ArrayList<>();
+    private final List<Window> mustServe = new ArrayList<>();
 
     Trial(Clients clients, Recorder recorder, Health health, PrintWriter out) {
         this.clients = clients;
@@ -87,7 +87,7 @@ final class Trial {
         say("checking " + history.exchanges().size() + " requests and " + feed.stream().mapToInt(List::size).sum()
                 + " transactions");
         Checker.check(history, findings);
-        crowded.forEach(window -> ProgressCheck.run(history.exchanges(), window, findings));
+        mustServe.forEach(window -> ProgressCheck.run(history.exchanges(), window, findings));
         return report(history,
                 new Timeline(history.exchanges(), new Window(start, end == 0 ? recorder.now() : end), episodes),
                 directory);
@@ -119,7 +119,7 @@ final class Trial {
             say(fault.toString());
             Nemesis.Done done = nemesis.inflict(fault);
             var window = new Window(start, recorder.now());
-            if (fault == Fault.GREEDY_READERS) crowded.add(window);
+            if (fault.mustNotStarvePayments()) mustServe.add(window);
             String name = fault + (done.victim() < 0 ? "" : " " + done.victim())
                     + (done.detail().isEmpty() ? "" : ": " + done.detail());
             try {

@@ -10,7 +10,7 @@ import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Window;
 
-/** Payments must go on beside callers who behave badly. The bounds are loose: they tell starvation from a busy machine. */
+/** Payments must go on while a majority is well. The bounds are loose: they tell starvation from a busy machine. */
 public final class ProgressCheck {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
     private static final double LEAST_SHARE = 0.9;

@@ -18,7 +18,7 @@ public enum Promise {
     SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
     LISTS("Statements, payment lists and the feed neither skip nor repeat"),
     ACCESS("An API key works until it is revoked, and then on no node"),
-    PAYMENTS_FIRST("Payments go on beside greedy and stalled callers"),
+    PAYMENTS_FIRST("Payments go on while one node is dead, and beside greedy and stalled callers"),
     RESTORE("A restored ledger has the same balances once callers have sent their requests again"),
     AUDIT("The ledger's own audit and verify find nothing on any replica"),
     ONE_HISTORY("No copy, old disk or operator's order lets a second history start, or costs a sound replica its data"),

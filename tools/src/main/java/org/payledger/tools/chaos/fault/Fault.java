@@ -12,6 +12,10 @@ public enum Fault {
     /** SIGTERM, as in a rolling upgrade. */
     RESTART,
     PAUSE,
+    /** Longer than a node may trust what it remembers. */
+    LONG_PAUSE,
+    /** A node is dead for as long, and the rest must serve meanwhile. */
+    LONG_OUTAGE,
     /** One node cannot reach the others, nor they it. Clients still reach every node. */
     PARTITION,
     /** A partition of a node that gets only reads, so that no stuck write holds back a stale one. */
@@ -55,6 +59,11 @@ public enum Fault {
     RETRY_STORM,
     /** Every clock jumps past the keys' retention and back, around a kill. Ledger time stays ahead for good. */
     CLOCK_JUMP_ALL;
+
+    /** Whether payments must go on through it with no more than a short wait. */
+    public boolean mustNotStarvePayments() {
+        return this == LONG_OUTAGE || this == GREEDY_READERS;
+    }
 
     boolean needsMachine() {
         return switch (this) {

@@ -31,7 +31,7 @@ import org.payledger.tools.load.Crowd;
 public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cutOffClients,
         Consumer<List<Integer>> keepWritesFrom, Supplier<String> newReadOnlyKey) {
     private static final Duration STORM = Duration.ofSeconds(30);
-    private static final Duration CROWDING = Duration.ofSeconds(15);
+    private static final Duration LONG = Duration.ofSeconds(15);
     private static final long YEAR_SECONDS = Duration.ofDays(365).toSeconds();
     /** Long enough for a node to start, and for a wrong election and some writes after it. */
     private static final Duration TEMPTATION = Duration.ofSeconds(6);
@@ -51,7 +51,14 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
                 bed.start(victim);
                 yield "";
             }
-            case PAUSE -> pause(victim);
+            case PAUSE -> pause(victim, lingerMillis());
+            case LONG_PAUSE -> pause(victim, LONG.toMillis());
+            case LONG_OUTAGE -> {
+                bed.kill(List.of(victim));
+                Thread.sleep(LONG);
+                bed.start(victim);
+                yield "";
+            }
             case PARTITION -> partition(victim, bed.others(victim), true, true);
             case PARTITION_READS -> partitionReads(victim);
             case ONE_WAY -> {
@@ -231,10 +238,10 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         return " with a reboot";
     }
 
-    private String pause(int node) throws IOException, InterruptedException {
+    private String pause(int node, long millis) throws IOException, InterruptedException {
         bed.setPaused(node, true);
         try {
-            linger();
+            Thread.sleep(millis);
         } finally {
             bed.setPaused(node, false);
         }
@@ -292,7 +299,7 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
                 };
                 crowd.add(habit, callers, bed.cluster().urls());
             }
-            Thread.sleep(CROWDING);
+            Thread.sleep(LONG);
             return crowd.connected() + " connections";
         }
     }
@@ -304,9 +311,13 @@ public record Nemesis(Testbed bed, RandomGenerator random, Consumer<Boolean> cut
         return "";
     }
 
-    /** From shorter than an election to several times as long. */
     private void linger() throws InterruptedException {
-        Thread.sleep(random.nextInt(4) == 0 ? random.nextInt(50, 600) : random.nextInt(1500, 4000));
+        Thread.sleep(lingerMillis());
+    }
+
+    /** From shorter than an election to several times as long. */
+    private int lingerMillis() {
+        return random.nextInt(4) == 0 ? random.nextInt(50, 600) : random.nextInt(1500, 4000);
     }
 
     private int pick(List<Integer> nodes) {
