@@ -63,6 +63,11 @@ final class PaymentState {
         return Math.min(terms.amount(), sum(disputes, "open") + sum(disputes, "lost"));
     }
 
+    /** What refunds and disputes ask for, which may be more than the payment. */
+    long claimed() {
+        return sum(refunds, "succeeded") + sum(disputes, "open") + sum(disputes, "lost");
+    }
+
     /** What the merchant can still give back. */
     long refundable(Terms terms) {
         return terms.amount() - returned(terms) - held(terms);

@@ -14,6 +14,7 @@ public enum Promise {
     TRUE_REFUSALS("Every refusal was true while its request was open"),
     FACTS("A payment only moves forward, and its money follows its facts"),
     HEALING("A fact that was only listed is found, whatever else the list holds"),
+    EXCEPTIONS("A payment has the exceptions that its facts call for, each listed once"),
     HOLDS("A hold ends once, and a transaction is reversed once"),
     SNAPSHOTS("A snapshot holds all that was acknowledged before it, and never changes"),
     LISTS("Statements, payment lists and the feed neither skip nor repeat"),

@@ -41,5 +41,7 @@ public final class Views {
 
     public record StatementRow(String transaction, long amount, Instant time) {}
 
+    public record OpenException(String kind, String subject, String detail) {}
+
     public record Balance(String id, String currency, long balance) {}
 }

@@ -145,7 +145,7 @@ public final class Clients implements AutoCloseable {
         return create.secret();
     }
 
-    /** Sends every key and body once more, reads every account, payment and hold, and returns the whole feed. */
+    /** Sends every key and body once more, reads every account, payment, hold and exception, and returns the whole feed. */
     public List<List<Transaction>> readBack(Duration patience) throws InterruptedException, TimeoutException {
         Set<Operation> operations = new HashSet<>();
         for (Exchange exchange : recorder.exchanges()) {
@@ -169,6 +169,7 @@ public final class Clients implements AutoCloseable {
         RandomGenerator random = seeds.split();
         return await(CompletableFuture.supplyAsync(() -> {
             readers.balances(random, Integer.MAX_VALUE);
+            readers.exceptions();
             readers.snapshot(random);
             readers.balances(random, 1);
             return IntStream.range(0, readers.partitions()).parallel().mapToObj(this::wholePartition).toList();

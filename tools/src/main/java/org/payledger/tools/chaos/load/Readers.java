@@ -16,6 +16,7 @@ import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views.Balance;
+import org.payledger.tools.chaos.history.Views.OpenException;
 import org.payledger.tools.chaos.history.Views.Snapshot;
 import org.payledger.tools.chaos.history.Views.StatementRow;
 import org.payledger.tools.chaos.history.Views.Transaction;
@@ -101,6 +102,11 @@ final class Readers {
         List<JsonNode> pages = pages("/v1/payments?limit=200&" + (merchant ? "merchant=" : "customer=") + account);
         List<String> ids = rows(pages, JsonNode.class).stream().map(row -> row.get("id").asString()).toList();
         recorder.listings().add(new Listing.Payments(new Window(start, recorder.now()), account, ids));
+    }
+
+    void exceptions() {
+        recorder.listings()
+                .add(new Listing.Exceptions(rows(pages("/v1/exceptions?limit=" + FULL_PAGE), OpenException.class)));
     }
 
     private @Nullable Instant recentSnapshot(RandomGenerator random, int among) {

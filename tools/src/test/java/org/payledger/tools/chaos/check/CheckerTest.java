@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.chaos.check.Promise.AFFORDABLE;
 import static org.payledger.tools.chaos.check.Promise.ANSWERS;
 import static org.payledger.tools.chaos.check.Promise.DURABLE;
+import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
 import static org.payledger.tools.chaos.check.Promise.FACTS;
 import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
 import static org.payledger.tools.chaos.check.Promise.HOLDS;
@@ -200,6 +201,24 @@ class CheckerTest {
     private static Story unnamedRefund(Story story, String money) {
         return story.ask(new Operation.Refund("k2", "pay_1", null, 100), shown(201, new Views.Created("made", "ref_1")))
                 .post(0, "ref_1", "refund", entries(money));
+    }
+
+    @Test
+    void exceptionsMustFollowFromTheFacts() {
+        var excess = new Views.OpenException("excess", "pay_1", "too much");
+        var contradiction = new Views.OpenException("contradiction", "pay_1", "two amounts");
+        holds(refunded(new Story()).list(new Listing.Exceptions(List.of())));
+        breaks(EXCEPTIONS, refunded(new Story()).list(new Listing.Exceptions(List.of(excess))));
+        holds(overRefunded().list(new Listing.Exceptions(List.of(excess, contradiction))));
+        breaks(EXCEPTIONS, overRefunded().list(new Listing.Exceptions(List.of(excess))));
+        breaks(EXCEPTIONS, overRefunded().list(new Listing.Exceptions(List.of(contradiction))));
+        breaks(EXCEPTIONS, overRefunded().list(new Listing.Exceptions(List.of(excess, excess, contradiction))));
+    }
+
+    private static Story overRefunded() {
+        Fact larger = Fact.ofRefund("succeeded", "re", 601);
+        return refunded(new Story()).ask(new Notify("evt2", "pay_1", null, larger), accepted(200)).postFact(larger,
+                "ann 500, shop -450, fees:USD -50");
     }
 
     @Test
