@@ -29,9 +29,11 @@ public class Pay {
         if (outcome instanceof Outcome.Applied<Payment> applied) {
             System.out.println((applied.replayed() ? "already paid " : "paid ") + applied.value().id());
         } else if (outcome instanceof Outcome.Refused<Payment> refused) {
+            // Only now may the order be tried again with a new key.
             System.out.println("refused: " + refused.problem());
-        } else {
-            System.out.println("unknown: send it again later with the key " + key);
+        } else if (outcome instanceof Outcome.Unknown<Payment> unknown) {
+            // Even after a 401 or a 400: an earlier attempt may have gone through.
+            System.out.println("unknown (" + unknown.lastProblem() + "): it may have paid, so send it again with the key " + key);
         }
         System.out.println("balance " + ledger.account("java-shop").orElseThrow().balance());
     }

@@ -4,12 +4,19 @@
 
 import { setTimeout as sleep } from 'node:timers/promises';
 
-const urls = process.env.PAYLEDGER_URL.split(',');
+const urls = process.env.PAYLEDGER_URL.split(',').map(url => url.replace(/\/+$/, ''));
+
+// The refusals of a payment that the ledger records under its key. After any other error, the key may have paid.
+const recorded = new Set(['insufficient_funds', 'account_not_found', 'currency_mismatch', 'wrong_account_kind',
+  'idempotency_key_expired']);
 
 /** Sends the same request to each node in turn until one gives a final answer. */
 async function call(path, body, key) {
-  for (let attempt = 0; attempt < 10; attempt++) {
-    const answer = await fetch(new URL(path, urls[attempt % urls.length]), {
+  const rejectedBy = new Set();
+  let problem = 'no answer';
+  for (let attempt = 0; attempt < 10 && rejectedBy.size < urls.length; attempt++) {
+    const url = urls[attempt % urls.length];
+    const answer = await fetch(url + path, {
       method: body ? 'POST' : 'GET',
       headers: {
         authorization: `Bearer ${process.env.PAYLEDGER_API_KEY}`,
@@ -17,15 +24,23 @@ async function call(path, body, key) {
         ...(key && { 'idempotency-key': key }),
       },
       body: JSON.stringify(body),
+      redirect: 'error',
       signal: AbortSignal.timeout(5000),
     }).then(async response => ({ response, json: await response.json() })).catch(() => null);
 
-    if (answer?.response.ok) return { ...answer.json, replayed: answer.response.headers.has('idempotent-replayed') };
-    if (answer?.json.retryable === false) throw new Error(`refused: ${answer.json.code}: ${answer.json.detail}`);
-    await sleep(1000 * answer?.response.headers.get('retry-after') || 0);
+    // A gateway can answer 200 too, but without an id.
+    if (answer?.response.ok && answer.json?.id) {
+      return { ...answer.json, replayed: answer.response.headers.has('idempotent-replayed') };
+    }
+    if (answer?.json?.code) problem = `${answer.json.code}: ${answer.json.detail}`;
+    if (answer?.json?.retryable === false) {
+      if (recorded.has(answer.json.code)) throw new Error(`refused: ${problem}`);
+      rejectedBy.add(url);
+    }
+    if (urls.length === 1) await sleep(1000 * answer?.response.headers.get('retry-after') || 0);
     await sleep(Math.random() * Math.min(2000, 50 * 2 ** attempt));
   }
-  throw new Error('unknown: send it again later with the same key');
+  throw new Error(`unknown (${problem}): the key may have paid, so send it again later with the same key`);
 }
 
 await call('/v1/accounts', { id: 'node-customer', kind: 'customer', currency: 'USD', opening_balance: 10000 });
@@ -36,4 +51,5 @@ const payment = await call('/v1/payments',
   { customer: 'node-customer', merchant: 'node-shop', amount: 2500, fee: 75, currency: 'USD' },
   '{node-customer}order-1001');
 console.log(payment.replayed ? 'already paid' : 'paid', payment.id);
-console.log('balance', (await call('/v1/accounts/node-shop')).balance);
+// JSON.parse rounds numbers above 2^53, so read the balance from its text.
+console.log(`balance ${BigInt((await call('/v1/accounts/node-shop')).balance_text)}`);

@@ -1,15 +1,27 @@
 #!/usr/bin/env bash
-# Creates two accounts, pays, and reads a balance. Running it again pays nothing more. curl 7.76 or later.
+# Creates two accounts, pays, and reads a balance. Running it again pays nothing more. curl 7.55 or later.
 #   PAYLEDGER_URL=http://127.0.0.1:7400 PAYLEDGER_API_KEY=... bash examples/pay.sh
 # For TLS with the cluster's own authority, set CURL_CA_BUNDLE=ca.pem.
 set -euo pipefail
 
-# --retry repeats the same request, key included, after a timeout, a 429 or a 503.
+# --retry repeats the same request, key included, after a timeout, a 429 or a 503. Then the next node is tried.
 # The API key goes through standard input, since other users can see a command's arguments.
 call() {
-  curl --silent --show-error --fail-with-body --max-time 5 --retry 8 --retry-connrefused --write-out '\n' \
-    --header @- --header 'Content-Type: application/json' "${PAYLEDGER_URL%%,*}$1" "${@:2}" \
-    <<<"Authorization: Bearer $PAYLEDGER_API_KEY"
+  local url answer
+  for url in ${PAYLEDGER_URL//,/ }; do
+    answer=$(curl --silent --show-error --max-time 5 --retry 4 --retry-connrefused \
+      --header @- --header 'Content-Type: application/json' "${url%/}$1" "${@:2}" \
+      <<<"Authorization: Bearer $PAYLEDGER_API_KEY") || continue
+    case $answer in
+      # A gateway can answer 200 too, but without an id.
+      *'{"id":'*) echo "$answer" && return ;;
+      # The ledger records these under a payment's key. After any other error, the key may have paid.
+      *'"code":"insufficient_funds"'* | *'"code":"account_not_found"'* | *'"code":"currency_mismatch"'* | \
+        *'"code":"wrong_account_kind"'* | *'"code":"idempotency_key_expired"'*) echo "refused: $answer" >&2 && return 1 ;;
+    esac
+  done
+  echo "unknown (${answer:-no answer}): the key may have paid, so send it again later with the same key" >&2
+  return 3
 }
 
 call /v1/accounts --data '{"id": "curl-customer", "kind": "customer", "currency": "USD", "opening_balance": 10000}'

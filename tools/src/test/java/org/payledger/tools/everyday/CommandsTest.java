@@ -3,8 +3,11 @@ package org.payledger.tools.everyday;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.tools.cluster.LocalCluster;
@@ -105,6 +109,77 @@ record CommandsTest(TestCluster cluster) {
                 .contains("minor units");
         assertThat(attempt("pay a b 1 USD --key k1 --timeout 1 --url http://127.0.0.1:" + LocalCluster.freePorts(1)))
                 .returns(3, Run::status).extracting(Run::err).asString().contains("again with --key 'k1'");
+        assertThat(attempt("pay a b 1 USD --metadata a=1 --metadata a=2").status()).isEqualTo(2);
+    }
+
+    @Test
+    void aKeyThatMayHavePaidIsNeverCalledRefused() {
+        run("account create payer customer NOK --opening-balance 100");
+        run("account create payee merchant NOK");
+        run("pay payer payee 1 NOK --key it's-paid");
+        assertThat(List.of("--api-key revoked", "--fee 1", "--fee 2", "--ca missing.pem")).allSatisfy(
+                change -> assertThat(attempt("pay payer payee 1 NOK --key it's-paid " + change)).returns(3, Run::status)
+                        .extracting(Run::err).asString().contains("may have paid", "--key 'it'\\''s-paid'"));
+    }
+
+    @Test
+    void listsShowEveryRowOnceThoughBatchedRowsShareATime() {
+        LedgerClient client = cluster.client().build();
+        run("account create stall merchant DKK");
+        IntStream.range(0, 6).forEach(i -> run("account create queue" + i + " customer DKK --opening-balance 999"));
+        List<String> paid = IntStream.range(0, 1_200)
+                .mapToObj(i -> client.pay("queue-" + i, new NewPayment("queue" + i % 6, "stall", 1, 0, "DKK"))).toList()
+                .stream().map(outcome -> outcome.join().orThrow().id()).toList();
+        assertThat(run("statement stall").lines()).hasSize(1_203);
+        assertThat(json("statement stall").get("entries")).hasSize(1_200);
+
+        var listed = new ArrayList<String>();
+        long balance = 0;
+        for (String from = "--from 2020-01-01"; !from.isEmpty();) {
+            Run page = attempt("statement stall --json --limit 170 " + from);
+            JsonNode statement = Json.MAPPER.readTree(page.out());
+            assertThat(statement.get("opening_balance").asLong()).isEqualTo(balance);
+            balance = statement.get("closing_balance").asLong();
+            json("payments --merchant stall --limit 170 " + from).forEach(row -> listed.add(row.get("id").asString()));
+            assertThat(listed).hasSize((int) balance);
+            from = page.err().strip().replaceFirst(".*Go on with ", "");
+        }
+        assertThat(listed.stream().sorted()).isEqualTo(paid.stream().sorted().toList());
+    }
+
+    @Test
+    void closingAnExceptionAgainShowsTheFirstNote() {
+        String payment = "pay_" + "7".repeat(32);
+        cluster.client().build().report(Notification.succeeded("lost", payment)).join();
+        String id = json("exceptions").valueStream().filter(one -> one.toString().contains(payment)).findFirst()
+                .orElseThrow().get("id").asString();
+        run("exceptions --close " + id + " --note first");
+        run("exceptions --close " + id + " --note first");
+        assertThat(attempt("exceptions --close " + id + " --note second")).returns(1, Run::status).extracting(Run::err)
+                .asString().contains("Already closed", "first");
+    }
+
+    @Test
+    void anImportDoesNotCountItsOwnRetriesAsExistingAccounts(@TempDir Path dir) throws IOException {
+        run("account create again0 merchant PLN");
+        Path file = Files.writeString(dir.resolve("accounts.csv"), IntStream.range(0, 20)
+                .mapToObj(i -> "again" + i + ",merchant,PLN\n")
+                .collect(Collectors.joining("", "id,kind,currency\n", "")));
+        try (var gateway = new LossyGateway(cluster.nodes().urls().getFirst())) {
+            JsonNode summary = json("account import " + file + " --url " + gateway.url());
+            assertThat(List.of(summary.get("created").asInt(), summary.get("existing").asInt())).containsExactly(19, 1);
+        }
+    }
+
+    @Test
+    void aWorkbookHoldsIdsAsText(@TempDir Path dir) throws IOException {
+        run("account create 007 customer HUF --opening-balance 1234567890123456");
+        run("account create a_x0041_ customer HUF --opening-balance 86421");
+        run("export balances -o " + dir.resolve("balances.xlsx"));
+        try (FileSystem zip = FileSystems.newFileSystem(dir.resolve("balances.xlsx"))) {
+            assertThat(Files.readString(zip.getPath("xl/worksheets/sheet1.xml"))).contains("<t>007</t>",
+                    "<t>1234567890123456</t>", "<t>a_x005F_x0041_</t>", "<v>86421</v>");
+        }
     }
 
     @Test

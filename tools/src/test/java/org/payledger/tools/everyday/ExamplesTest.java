@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -25,7 +26,9 @@ record ExamplesTest(TestCluster cluster) {
     void node() throws Exception {
         String[] command = {Programs.find("node").toString(), "../examples/pay.mjs"};
         assertThat(run(command)).contains("paid pay_", "balance 2425").doesNotContain("already");
-        assertThat(run(command)).contains("already paid pay_", "balance 2425");
+        // This takes the balance to 2^53 + 1, which no double holds.
+        cluster.run("transfer", "funding:USD", "node-shop", "9007199254738568", "USD");
+        assertThat(run(command)).contains("already paid pay_", "balance 9007199254740993");
     }
 
     @Test
@@ -38,7 +41,9 @@ record ExamplesTest(TestCluster cluster) {
     private String run(String... command) throws IOException, InterruptedException {
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().remove("PAYLEDGER_CA");
-        builder.environment().put("PAYLEDGER_URL", cluster.nodes().urls().getFirst().toString());
+        // The first URL has a path that leads nowhere, so the example must keep it, and go on to the second.
+        URI url = cluster.nodes().urls().getFirst();
+        builder.environment().put("PAYLEDGER_URL", url + "/elsewhere," + url + "/");
         builder.environment().put("PAYLEDGER_API_KEY", cluster.nodes().apiKey());
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);

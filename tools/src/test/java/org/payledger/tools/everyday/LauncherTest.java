@@ -1,0 +1,83 @@
+package org.payledger.tools.everyday;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.tools.cluster.TestCluster;
+
+/** The launcher as an application's tests use it: from a release's {@code bin/}, with no locale, as under cron. */
+@Timeout(180)
+class LauncherTest {
+    private static final String KEY = "plk_" + "5".repeat(48);
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void aTemporaryClusterTakesTextExactlyAndLeavesNothingWhenKilled() throws Exception {
+        install();
+        Path root = dir.resolve("cluster");
+        Process up = start("-Xmx300m -Duser.language=ar -Duser.country=EG",
+                "up --temporary --nodes 1 --shards 1 --dir cluster --api-key " + KEY);
+        try {
+            assertThat(up.inputReader().readLine()).startsWith("ready");
+            for (String account : List.of("ann customer USD --opening-balance 9", "cafe merchant USD")) {
+                String command = "account create " + account + " --api-key " + KEY + " --dir " + root;
+                assertThat(TestCluster.command(command.split(" ", -1)).status()).isZero();
+            }
+            assertThat(output("pay ann cafe 1 USD --dir cluster --metadata note=$'caf\\xc3\\xa9'")).contains("café");
+            assertThat(output("pay ann cafe 1 USD --dir cluster --metadata note=$'caf\\xe9'"))
+                    .contains("nothing was done");
+            assertThat(TestCluster.command("up", "--temporary", "--dir", root.toString()).err()).contains("in use");
+            assertThat(TestCluster.command("up", "--temporary", "--dir", dir.toString()).err()).contains("not empty");
+            NodeDirectory node = NodeDirectory.of(root, 0);
+            assertThat(node.witness(node.readConfig())).startsWithRaw(root);
+
+            ProcessHandle child = up.children().findFirst().orElseThrow();
+            up.destroyForcibly();
+            while (Files.exists(root) && child.isAlive())
+                Thread.sleep(50);
+            assertThat(root).doesNotExist();
+        } finally {
+            up.destroy();
+        }
+    }
+
+    /** A jar that names this test's class path stands in for the release's jars. */
+    private void install() throws IOException {
+        Files.copy(Path.of("../payledger"), Files.createDirectory(dir.resolve("bin")).resolve("payledger"));
+        var manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH,
+                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                        .map(entry -> Path.of(entry).toUri().toString()).collect(Collectors.joining(" ")));
+        Path jar = Files.createDirectory(dir.resolve("lib")).resolve("all.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+    }
+
+    private Process start(String javaOptions, String arguments) throws IOException {
+        var builder = new ProcessBuilder("bash", "-c", "exec bash bin/payledger " + arguments).directory(dir.toFile());
+        builder.environment().keySet().retainAll(List.of("PATH"));
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        builder.environment().put("PAYLEDGER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 " + javaOptions);
+        return builder.redirectErrorStream(true).start();
+    }
+
+    private String output(String arguments) throws IOException {
+        return new String(start("", arguments).getInputStream().readAllBytes(), UTF_8);
+    }
+}
