@@ -39,11 +39,11 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private JsonNode follow(LedgerClient client) throws InterruptedException {
-        JsonNode report = client.post("/v1/verifications", Map.of());
+        JsonNode report = client.post("/v1/verifications", Map.of(), "id", "stage");
         try (Progress progress = new Progress(output.err(), "records and sub-accounts")) {
             while (!report.required("stage").asString().equals("done")) {
                 Thread.sleep(POLL);
-                report = client.get("/v1/verifications/" + report.required("id").asString());
+                report = client.get("/v1/verifications/" + report.required("id").asString(), "id", "stage");
                 progress.add(count(report, "records") + count(report, "sub_accounts") - progress.count());
             }
         }

@@ -53,7 +53,7 @@ class ClientTest {
 
     @Test
     void aPaymentReplaysAndIsFoundEveryWay() {
-        String key = " \"a key\" + & % " + customer;
+        String key = "an \"odd key\" + & % " + customer;
         var request = new NewPayment(customer, merchant, 1_000, 100, "EUR", Map.of("note", "žluťoučký 🐎"));
         Payment paid = client.pay(key, request).join().orThrow();
 
