@@ -10,7 +10,7 @@
   <description>A shard's replicated log.</description>
 
   <properties>
-    <!-- Full speed, for the benchmark. -->
+    <!-- Full speed, for the simulation. -->
     <test.jit>-XX:TieredStopAtLevel=4</test.jit>
   </properties>
 
@@ -24,18 +24,13 @@
       <artifactId>payledger-storage</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-      <version>1.4.1</version>
-      <!-- The stock transport (Bolt and Hessian), log and logger are replaced by ours. -->
-      <exclusions>
-        <exclusion><groupId>com.alipay.sofa</groupId><artifactId>*</artifactId></exclusion>
-        <exclusion><groupId>org.rocksdb</groupId><artifactId>*</artifactId></exclusion>
-        <exclusion><groupId>net.java.dev.jna</groupId><artifactId>*</artifactId></exclusion>
-        <exclusion><groupId>org.apache.logging.log4j</groupId><artifactId>*</artifactId></exclusion>
-        <exclusion><groupId>org.ow2.asm</groupId><artifactId>*</artifactId></exclusion>
-        <exclusion><groupId>com.google.code.findbugs</groupId><artifactId>*</artifactId></exclusion>
-      </exclusions>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-simulator</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -3,6 +3,5 @@
     <target>System.err</target>
     <encoder><pattern>%d{ss.SSS} %level [%thread] %logger{0} %msg%n</pattern></encoder>
   </appender>
-  <logger name="com.alipay" level="${log.library:-OFF}"/>
   <root level="${log:-OFF}"><appender-ref ref="err"/></root>
 </configuration>

@@ -13,9 +13,6 @@
     </encoder>
   </appender>
   <logger name="org.payledger" level="${payledger.log.level:-info}"/>
-  <logger name="com.alipay" level="error"/>
-  <!-- It reports being kept from SIGUSR2 as an error. Its real failures halt the replica, which says why. -->
-  <logger name="com.alipay.sofa.jraft.core.NodeImpl" level="off"/>
   <root level="warn">
     <appender-ref ref="json"/>
   </root>

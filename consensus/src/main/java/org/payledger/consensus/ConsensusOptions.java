@@ -8,10 +8,12 @@ import java.time.Duration;
  *
  * @param directory where logs and checkpoints live; on the same file system as the state machines' files
  * @param witnessDirectory a directory of this node alone, that a restore of its data directory does not touch, such as
- *        one under {@code /run}; losing it only slows the next start
- * @param electionTimeout how long a follower waits for a silent leader, at least
+ *        one under {@code /run}; losing it is like a reboot
+ * @param electionTimeout how long a follower waits for a silent leader
  * @param checkpointLogBytes how much a log grows between checkpoints, which bounds the replay after a restart
  * @param thrifty whether a leader sends at once only to a majority, which saves packets and hides a slow follower later
+ * @param bootId differs each time the machine boots
+ * @param startedAtNanos when this process started, by the loops' monotonic clock
  */
 public record ConsensusOptions(Path directory, Path witnessDirectory, Duration electionTimeout,
-        long checkpointLogBytes, boolean thrifty) {}
+        long checkpointLogBytes, boolean thrifty, String bootId, long startedAtNanos) {}

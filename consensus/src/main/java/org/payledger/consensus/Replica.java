@@ -1,30 +1,30 @@
 package org.payledger.consensus;
 
 import java.util.concurrent.CompletableFuture;
+import org.payledger.runtime.Loop;
 
 /**
- * This node's copy of one group. Any thread may call it, and no call but {@link #close} waits for a disk or a peer.
- * Futures fail with {@link ConsensusException}.
+ * This node's copy of one group. No call blocks, and any thread may make any but {@link #append}. Tasks run and futures
+ * complete on the replica's loop. Futures fail with {@link ConsensusException}.
  *
  * @param <A> what the proposer of an entry attaches to it
  */
-public interface Replica<A> extends AutoCloseable {
+public interface Replica<A> {
     int MAX_ENTRY_BYTES = 16 << 20;
 
     /**
-     * Proposes an entry. The attachment comes back exactly once: in {@link StateMachine#apply} when the entry is
-     * durable on a majority, or else in {@link StateMachine#abandon}. The array must not change afterwards. Entries
-     * that are in flight together may be logged in any order.
+     * Proposes an entry, and sends it at once. Call it on the replica's loop, best at {@link Loop.Stage#REPLICATE}. The
+     * attachment comes back exactly once: in {@link StateMachine#apply} when the entry is durable on a majority, or
+     * else in {@link StateMachine#abandon}. The array must not change afterwards. The caller bounds what is in flight.
      *
-     * @return false if nothing was proposed and the attachment will not come back: this replica does not lead, or too
-     *         much is already in flight
+     * @return false if nothing was proposed and the attachment will not come back, as this replica does not lead
      */
     boolean append(byte[] entry, A attachment);
 
     /**
      * Runs a task on state that holds every entry committed before this call. Only a leader can, and it proves that it
      * still leads by a quorum round that starts after the call. Calls that wait together share one round. Exactly one
-     * of the two tasks runs; {@code refused} runs on any thread and must not block.
+     * of the two tasks runs.
      */
     void read(Runnable task, Runnable refused);
 
@@ -38,24 +38,26 @@ public interface Replica<A> extends AutoCloseable {
     CompletableFuture<Void> transferLeadership(int node);
 
     /**
-     * On the leader: copies the group to a node that has opened a replica of it, and makes that node a member once it
-     * has caught up. Does nothing if it is a member. One change of members runs at a time; others fail.
+     * On the leader: copies the group to a node that has opened a replica of it, and makes that node a voter once it
+     * has caught up. Does nothing if it is one.
      */
     CompletableFuture<Void> addMember(int node);
 
-    /** On the leader: removes another member. Does nothing if the node is not one. */
+    /**
+     * On the leader: removes another member. Does nothing if the node is not one. It fails while another change is being
+     * committed, or if the rest have no quorum.
+     */
     CompletableFuture<Void> removeMember(int node);
 
     /** Takes a checkpoint now, besides those that the growth of the log causes. */
     CompletableFuture<Void> checkpoint();
 
     /**
-     * Stops the replica because its state cannot be trusted. It keeps its files until the other members have taken it
-     * back, and is then rebuilt from them.
+     * Stops the replica because its state cannot be trusted. It is rebuilt from the others if they can do without it,
+     * and otherwise checks its checkpoint and replays its log.
      */
     void halt(String reason);
 
-    /** Stops the replica and keeps its files. A leader first tries to hand over. */
-    @Override
-    void close();
+    /** Stops the replica and keeps its files. It completes when nothing touches them any more. */
+    CompletableFuture<Void> close();
 }

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  * What a replica knows of itself and its group at one moment.
  *
  * @param leader the node that is thought to lead, or {@link #NO_LEADER}
- * @param members the nodes of the last configuration applied here, in rising order; empty if none is known
+ * @param members the voters as of the last entry applied here, in rising order; empty if none is known
  * @param forcedQuorums how often an operator has forced the group's quorum, as far as a running replica knows
- * @param problem why the replica is halted or rejoining, as a sentence for an operator
+ * @param problem why the replica is halted or rejoining, or what else is wrong, as a sentence for an operator
  */
 public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long appliedIndex, int forcedQuorums,
         @Nullable String problem) {
@@ -17,7 +17,7 @@ public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long
 
     /** What a replica is doing. */
     public enum Phase {
-        /** Its disk is empty, old, damaged or not yet vouched for. It neither votes nor answers. */
+        /** Its disk may have forgotten something, or it is not yet a voter. It answers nothing. */
         REJOINING,
         /** It is a member, but has no leader or is well behind it. */
         CATCHING_UP,

@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica drives. Calls to {@link #restore}, {@link #apply} and {@link #checkpoint}, and the tasks given to
- * {@link Replica#read} and {@link Replica#readLocal}, never overlap, and each sees the effects of the one before. They
- * need not come on one thread. A throw from any of them halts the replica.
+ * What a replica drives. {@link #restore} is called on a worker, and everything else on the replica's loop, where it
+ * must not block. Only {@link #changed} may overlap with a restore. A throw from any method, or from a task given to
+ * {@link Replica#read} or {@link Replica#readLocal}, halts the replica.
  *
  * @param <A> what the proposer of an entry attaches to it, such as the callers who wait for its result
  */
@@ -18,11 +18,21 @@ public interface StateMachine<A> {
      * Discards all state and continues from a checkpoint, or from nothing if it is null. Every start of a replica
      * begins with this call, and it comes again whenever a checkpoint arrives from a peer. The directory is deleted
      * later, so link its files elsewhere, and never change them.
+     *
+     * @return the index that {@link #checkpoint} was given, according to the files; 0 for a group's first state
      */
-    void restore(@Nullable Path checkpoint) throws IOException;
+    long restore(@Nullable Path checkpoint) throws IOException;
 
     /**
-     * Applies a committed entry. Indexes rise, with gaps. The buffer is valid only during the call.
+     * Says whether the next entry can be applied without waiting. If not, it must call {@code wake} from any thread
+     * when it is worth asking again. The replica goes on replicating meanwhile.
+     */
+    default boolean isReadyFor(long index, ByteBuffer entry, Runnable wake) {
+        return true;
+    }
+
+    /**
+     * Applies a committed entry. Indexes rise, with gaps. The buffer's bytes must not be changed.
      *
      * @param attachment present only on the replica that proposed the entry, and only if it was not abandoned;
      *        it is not abandoned afterwards, even if this call throws
@@ -30,18 +40,15 @@ public interface StateMachine<A> {
     void apply(long index, ByteBuffer entry, @Nullable A attachment);
 
     /**
-     * Captures the state as of the last entry applied, and returns without waiting for the disk. The future completes
+     * Captures the state, which is that as of an index, and returns without waiting for the disk. The future completes
      * when the directory, which exists and is empty, holds that state as synced files that never change again. Hard
-     * links are best. It may have subdirectories. Only one checkpoint runs at a time.
+     * links are best. It may have subdirectories. Only one checkpoint runs at a time after each restore.
      */
-    CompletableFuture<?> checkpoint(Path directory);
+    CompletableFuture<?> checkpoint(long index, Path directory);
 
-    /**
-     * Says that {@link #apply} will not get this attachment. Its entry may be committed all the same, so the outcome
-     * is unknown. Called on any thread, and must not block.
-     */
+    /** Says that {@link #apply} will not get this attachment. Its entry may be committed all the same. */
     void abandon(A attachment);
 
-    /** Says that the replica's phase or leader has changed. Called on any thread, in order, and must not block. */
+    /** Says that the replica's phase, leader or members have changed. */
     void changed(ReplicaStatus status);
 }

@@ -26,7 +26,7 @@ final class ArchitectureTest {
             server.auth          | server.http ledger.gateway ledger.model ledger.codec storage.files
             server.api           | server.http server.auth ledger.gateway ledger.model
             server.routing       | server.host ledger.gateway ledger.codec net runtime
-            server.host          | server.config ledger.* consensus storage storage.files
+            server.host          | server.config ledger.* consensus runtime storage storage.files
             # What the processor expects must not come from the code that it checks.
             tools.processor.model | tools.processor.model
             # Everyday commands know the ledger only by its HTTP API.
@@ -64,7 +64,7 @@ final class ArchitectureTest {
 
     @Test
     void consensusIsUsedOnlyThroughItsInterface() {
-        noClasses().should().dependOnClassesThat().resideInAnyPackage("org.payledger.consensus.*", "com.alipay..")
+        noClasses().should().dependOnClassesThat().resideInAnyPackage("org.payledger.consensus.*")
                 .check(CODE);
     }
 

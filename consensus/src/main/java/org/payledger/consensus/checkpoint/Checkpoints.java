@@ -4,224 +4,160 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.log.Configuration;
+import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Damaged;
-import org.payledger.consensus.log.Entry;
-import org.payledger.consensus.log.Log;
-import org.payledger.consensus.log.Position;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 
-/** The checkpoints of one replica: the latest, and older ones for as long as they are pinned. */
-public final class Checkpoints {
+/** The directory of one replica's checkpoints. Every method but {@link #filesOf} blocks. */
+public record Checkpoints(Path directory) {
+    /** Reads the manifest of an earlier release. */
+    @FunctionalInterface
+    public interface Format {
+        Manifest read(Path file) throws IOException;
+    }
+
     static final String FILES = "files";
     private static final String MANIFEST = "manifest";
     private static final String DRAFT = "draft";
-    private static final long BETWEEN_REQUESTS_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long CHECKING_NANOS = TimeUnit.MINUTES.toNanos(2);
-    private static final SealedFile FORMAT = new SealedFile(0x504c4350, 1);
-    private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
-
-    /** Keeps a checkpoint from being deleted. */
-    public final class Pin implements AutoCloseable {
-        private final Manifest manifest;
-
-        private Pin(Manifest manifest) {
-            this.manifest = manifest;
-        }
-
-        public Manifest manifest() {
-            return manifest;
-        }
-
-        /** The directory of the state machine's files. */
-        public Path files() {
-            return directoryOf(manifest.index()).resolve(FILES);
-        }
-
-        /** Reads a range of one of the files. */
-        public byte[] read(int file, long offset, int length) throws IOException {
-            Path path = files().resolve(manifest.files().get(file).name());
-            ByteBuffer bytes = ByteBuffer.allocate(length);
-            try (FileChannel channel = FileChannel.open(path)) {
-                while (bytes.hasRemaining()) {
-                    if (channel.read(bytes, offset + bytes.position()) < 0) throw new Damaged(path, "it is too short");
-                }
-            }
-            return bytes.array();
-        }
-
-        /** Reads one of the files to check it. */
-        public void verify(StoredFile file) throws IOException {
-            if (!file.isSoundIn(files())) throw new Damaged(files().resolve(file.name()), "it fails its checksum");
-        }
-
-        @Override
-        public void close() {
-            synchronized (Checkpoints.this) {
-                pins.remove(this);
-            }
-        }
-    }
-
-    private final Path directory;
-    private final List<Pin> pins = new ArrayList<>();
-    private final List<Long> superseded = new ArrayList<>();
-    private volatile Manifest latest = Manifest.NONE;
-    private long copiedAtNanos = System.nanoTime() - CHECKING_NANOS;
+    private static final SealedFile FORMAT = new SealedFile(0x504c4350, 2);
 
     /**
      * Finds the latest checkpoint, and checks that its files are there.
      *
      * @throws Damaged if they are not
      */
-    public Checkpoints(Path directory) throws IOException {
-        this.directory = directory;
-        Disk.createDirectories(directory);
-        for (Path found : Disk.list(directory)) {
-            String name = found.getFileName().toString();
-            if (name.matches("\\d{1,18}")) superseded.add(Long.parseLong(name));
-        }
-        if (superseded.isEmpty()) return;
-        superseded.sort(null);
-        Path newest = directoryOf(superseded.removeLast());
+    public Manifest latest(Format earlier) throws IOException {
+        List<Long> indexes = indexes();
+        if (indexes.isEmpty()) return Manifest.NONE;
+        // A process that was killed may have left the rename in the page cache.
+        Disk.sync(directory);
+        Path file = directoryOf(indexes.getLast()).resolve(MANIFEST);
+        Manifest latest;
         try {
-            latest = CODEC.decode(FORMAT.read(newest.resolve(MANIFEST)));
+            latest = read(file, earlier);
         } catch (DamagedStore _) {
-            throw new Damaged(newest.resolve(MANIFEST), "it is missing or fails its checksum");
+            throw new Damaged(file, "it is missing or fails its checksum");
         }
-        for (StoredFile file : latest.files()) {
-            if (!file.hasSizeIn(newest.resolve(FILES))) {
-                throw new Damaged(newest.resolve(FILES).resolve(file.name()), "it is missing or has the wrong size");
+        if (latest.index() != indexes.getLast()) throw new Damaged(file, "it describes " + latest.last());
+        for (StoredFile stored : latest.files()) {
+            if (!stored.hasSizeIn(filesOf(latest))) {
+                throw new Damaged(filesOf(latest).resolve(stored.name()), "it is missing or has the wrong size");
+            }
+        }
+        return latest;
+    }
+
+    /** The directory of the state machine's files. */
+    public Path filesOf(Manifest manifest) {
+        return directoryOf(manifest.index()).resolve(FILES);
+    }
+
+    /** Reads a range of one of a checkpoint's files. */
+    public byte[] read(Manifest manifest, StoredFile file, long offset, int length) throws IOException {
+        Path path = filesOf(manifest).resolve(file.name());
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        try (FileChannel channel = FileChannel.open(path)) {
+            while (bytes.hasRemaining()) {
+                if (channel.read(bytes, offset + bytes.position()) < 0) throw new Damaged(path, "it is too short");
+            }
+        } catch (NoSuchFileException _) {
+            throw new Damaged(path, "it is missing");
+        }
+        return bytes.array();
+    }
+
+    /** Reads some of a checkpoint's files to check them. */
+    public void verify(Manifest manifest, List<StoredFile> files) throws IOException {
+        for (StoredFile file : files) {
+            if (!file.isSoundIn(filesOf(manifest))) {
+                throw new Damaged(filesOf(manifest).resolve(file.name()), "it fails its checksum");
             }
         }
     }
 
-    /** The directories of files under a directory of checkpoints, whatever state they are in. */
-    public static List<Path> filesUnder(Path directory) throws IOException {
+    /**
+     * Returns an empty directory for the state machine to fill. Each draft has a name of its own, since a state machine
+     * that was stopped may still be filling an earlier one.
+     */
+    public Path beginDraft(long nonce) throws IOException {
+        Path draft = directory.resolve(DRAFT + "-" + Long.toHexString(nonce)).resolve(FILES);
+        Disk.createDirectories(directory);
+        return Files.createDirectories(draft);
+    }
+
+    /** Makes a filled draft the latest checkpoint. Only the files that the one before lacks are read. */
+    public Manifest commitDraft(Path draft, Position last, Membership members, Manifest before) throws IOException {
+        Map<String, StoredFile> known = new HashMap<>();
+        before.files().forEach(file -> known.put(file.name(), file));
+        List<StoredFile> files = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(draft)) {
+            for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+                String name = draft.relativize(path).toString().replace(path.getFileSystem().getSeparator(), "/");
+                StoredFile old = known.get(name);
+                boolean same = old != null && old.hasSizeIn(draft) && old.hasSizeIn(filesOf(before))
+                        && Files.isSameFile(path, filesOf(before).resolve(name));
+                files.add(same && old != null ? old : StoredFile.of(draft, name));
+            }
+        }
+        var manifest = new Manifest(last, members, files);
+        commit(Objects.requireNonNull(draft.getParent()), manifest);
+        return manifest;
+    }
+
+    /** Deletes every draft, and the checkpoints that are not listed. No draft may be in use. */
+    public void sweep(Set<Long> kept) throws IOException {
+        if (!Files.isDirectory(directory)) return;
+        for (long index : indexes()) {
+            if (!kept.contains(index)) Disk.deleteTree(directoryOf(index));
+        }
+        for (Path found : Disk.list(directory)) {
+            if (found.getFileName().toString().startsWith(DRAFT)) Disk.deleteTree(found);
+        }
+    }
+
+    /** The directories of files here, whatever state they are in. */
+    List<Path> allFiles() throws IOException {
         if (!Files.isDirectory(directory)) return List.of();
         return Disk.list(directory).stream().map(checkpoint -> checkpoint.resolve(FILES)).toList();
     }
 
-    public Manifest latest() {
-        return latest;
-    }
-
-    /** Where a replica's history ends, in the latest checkpoint or in its log. */
-    public Position lastWith(Log log) {
-        Position logged = log.last();
-        Position saved = latest.last();
-        return logged.index() > saved.index() && saved.isBehind(logged) ? logged : saved;
-    }
-
-    /** The members as of an index that is not below the latest checkpoint. */
-    public Configuration configurationWith(Log log, long index) {
-        Entry.Members logged = log.membersAt(index);
-        Manifest saved = latest;
-        return logged != null && logged.index() > saved.index() ? logged.configuration() : saved.configuration();
-    }
-
-    /** Pins the latest checkpoint, if there is one. */
-    public synchronized @Nullable Pin pin() {
-        return pin(latest.index());
-    }
-
-    /** Pins a checkpoint that is the latest or is pinned already. */
-    public synchronized @Nullable Pin pin(long index) {
-        Manifest manifest = Stream.concat(Stream.of(latest), pins.stream().map(Pin::manifest))
-                .filter(held -> held.index() == index && index > 0).findFirst().orElse(null);
-        if (manifest == null) return null;
-        pins.add(new Pin(manifest));
-        return pins.getLast();
-    }
-
-    /** Pins a checkpoint for one request of a peer that is copying it. */
-    public synchronized @Nullable Pin pinForPeer(long index) {
-        Pin pin = pin(index);
-        if (pin != null) copiedAtNanos = System.nanoTime();
-        return pin;
-    }
-
-    /** Whether a peer has asked for a file just now, or is still being offered one and may be checking its own. */
-    public synchronized boolean isBeingCopied() {
-        return System.nanoTime() - copiedAtNanos < (pins.isEmpty() ? BETWEEN_REQUESTS_NANOS : CHECKING_NANOS);
-    }
-
-    /** Reads every file of the latest checkpoint to check it. */
-    public void verify() throws IOException {
-        try (Pin pin = pin()) {
-            if (pin == null) return;
-            for (StoredFile file : pin.manifest().files())
-                pin.verify(file);
-        }
-    }
-
-    /** Returns an empty directory for the state machine to fill. */
-    public Path beginDraft() throws IOException {
-        Disk.deleteTree(directory.resolve(DRAFT));
-        return Files.createDirectories(directory.resolve(DRAFT).resolve(FILES));
-    }
-
-    /** Makes the filled directory the latest checkpoint. Only the files that the one before lacks are read. */
-    public void commitDraft(Position last, Configuration configuration) throws IOException {
-        Path root = directory.resolve(DRAFT).resolve(FILES);
-        List<StoredFile> files = new ArrayList<>();
-        try (Pin before = pin(); Stream<Path> paths = Files.walk(root)) {
-            Map<String, StoredFile> known = new HashMap<>();
-            if (before != null) before.manifest().files().forEach(file -> known.put(file.name(), file));
-            for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
-                String name = root.relativize(path).toString().replace(path.getFileSystem().getSeparator(), "/");
-                StoredFile old = known.get(name);
-                boolean same = before != null && old != null && old.hasSizeIn(root)
-                        && Files.isSameFile(path, before.files().resolve(name));
-                files.add(same && old != null ? old : StoredFile.of(root, name));
-            }
-        }
-        commit(directory.resolve(DRAFT), new Manifest(last, configuration, files));
-    }
-
-    /** Moves a directory of synced files in as the latest checkpoint, unless a later one is there. */
+    /** Moves a directory of synced files in as a checkpoint. */
     void commit(Path staged, Manifest manifest) throws IOException {
-        if (manifest.index() <= latest.index()) return;
         try (Stream<Path> paths = Files.walk(staged.resolve(FILES))) {
-            for (Path folder : paths.filter(Files::isDirectory).toList())
+            for (Path folder : paths.filter(Files::isDirectory).sorted().toList())
                 Disk.sync(folder);
         }
-        FORMAT.write(staged.resolve(MANIFEST), CODEC.encode(manifest));
+        FORMAT.write(staged.resolve(MANIFEST), manifest.encode());
         Files.move(staged, directoryOf(manifest.index()), StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(directory);
-        synchronized (this) {
-            boolean newer = manifest.index() > latest.index();
-            superseded.add(newer ? latest.index() : manifest.index());
-            if (newer) latest = manifest;
+    }
+
+    private static Manifest read(Path file, Format earlier) throws IOException {
+        try {
+            return Manifest.decode(FORMAT.read(file));
+        } catch (UnknownFormat _) {
+            return earlier.read(file);
         }
     }
 
-    /** Deletes the older checkpoints that are not pinned. */
-    public void sweep() throws IOException {
-        List<Long> unwanted;
-        synchronized (this) {
-            unwanted = superseded.stream()
-                    .filter(index -> pins.stream().noneMatch(pin -> pin.manifest().index() == index)).toList();
-            superseded.removeAll(unwanted);
-        }
-        for (long index : unwanted)
-            Disk.deleteTree(directoryOf(index));
-    }
-
-    Path directory() {
-        return directory;
+    private List<Long> indexes() throws IOException {
+        if (!Files.isDirectory(directory)) return List.of();
+        return Disk.list(directory).stream().map(found -> found.getFileName().toString())
+                .filter(name -> name.matches("\\d{1,18}")).map(Long::valueOf).sorted().toList();
     }
 
     private Path directoryOf(long index) {

@@ -1,16 +1,20 @@
 package org.payledger.consensus.log;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.Position;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
 
 /**
  * The layout of a batch, and a reusable buffer that builds one.
  *
  * <pre>
  * batch  = frame(version:4 serial:8 recordBytes:4) record* zeros to the end of the page
- * record = frame(0 term:8 index:8 data) | frame(1 change)
+ * record = frame(2 kind:1 term:8 index:8 hash:8 data) | frame(3 change)
  * frame  = checksum:4 length:4 body
  * </pre>
  *
@@ -18,17 +22,18 @@ import org.payledger.ledger.codec.Codec;
  * still holds, and a write that landed in the wrong place, fail the check.
  */
 final class Batch {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final int PAGE_BYTES = 4096;
     static final int FRAME_BYTES = 2 * Integer.BYTES;
     static final int HEADER_BODY_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
     static final int HEADER_BYTES = FRAME_BYTES + HEADER_BODY_BYTES;
-    static final byte DATA = 0;
-    static final byte CHANGE = 1;
-    static final Codec<Change> CHANGES = Codec.of(Change.class);
+    private static final byte ENTRY = 2;
+    private static final byte CHANGE = 3;
+    private static final List<Entry.Kind> KINDS = List.of(Entry.Kind.values());
+    private static final Codec<Change> CHANGES = Codec.of(Change.class);
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
-    private ByteBuffer buffer = ByteBuffer.allocateDirect(16 * PAGE_BYTES);
+    private ByteBuffer buffer = ByteBuffer.allocateDirect(PAGE_BYTES);
     private long segment;
     private int start;
 
@@ -44,11 +49,29 @@ final class Batch {
         return start + buffer.position();
     }
 
-    void add(Entry.Data data) {
-        ByteBuffer bytes = data.bytes().slice();
-        int frame = open(1 + 2 * Long.BYTES + bytes.remaining());
-        buffer.put(DATA).putLong(data.term()).putLong(data.index()).put(bytes);
+    void add(Entry entry) {
+        Position position = entry.position();
+        int frame = open(2 + 3 * Long.BYTES + entry.data().length);
+        buffer.put(ENTRY).put((byte) entry.kind().ordinal()).putLong(position.term()).putLong(position.index())
+                .putLong(position.hash()).put(entry.data());
         seal(frame, buffer.position());
+    }
+
+    /** Reads the body of a record. */
+    static Change decode(ByteBuffer body, Log.Format earlier) {
+        byte type = body.get(0);
+        if (type < ENTRY) return earlier.decode(body);
+        body.position(1);
+        if (type == CHANGE) return CHANGES.read(new Decoder(rest(body)));
+        Entry.Kind kind = KINDS.get(body.get());
+        return new Change.Appended(new Entry(new Position(body.getLong(), body.getLong(), body.getLong()), kind,
+                rest(body)));
+    }
+
+    private static byte[] rest(ByteBuffer body) {
+        byte[] bytes = new byte[body.remaining()];
+        body.get(bytes);
+        return bytes;
     }
 
     void add(Change change) {

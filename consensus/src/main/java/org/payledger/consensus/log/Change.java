@@ -1,22 +1,25 @@
 package org.payledger.consensus.log;
 
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.HardState;
 import org.payledger.ledger.codec.Tag;
 
-/** A record of the log that is not an entry of data. */
-sealed interface Change {
+/** A record of the log. A new field goes at the end of its record. */
+public sealed interface Change {
     /**
      * Opens every segment, with all that must outlive the segments before it.
      *
      * @param logId tells this log from others that have been in the same place
+     * @param node whose log it is
      */
     @Tag(1)
-    record Start(long logId, Member self, Vote vote, long nextIndex) implements Change {}
+    record Start(long logId, int node, HardState state, long nextIndex) implements Change {}
 
     @Tag(2)
-    record Voted(Vote vote) implements Change {}
+    record Stated(HardState state) implements Change {}
 
     @Tag(3)
-    record Reconfigured(long term, long index, Configuration configuration) implements Change {}
+    record Appended(Entry entry) implements Change {}
 
     /** Removes the entries from an index on. */
     @Tag(4)
@@ -25,4 +28,8 @@ sealed interface Change {
     /** Removes every entry, since a checkpoint has replaced them. */
     @Tag(5)
     record Reset(long nextIndex) implements Change {}
+
+    /** Says that the entries up to an index are known to be committed. */
+    @Tag(6)
+    record Committed(long index) implements Change {}
 }

@@ -3,56 +3,66 @@ package org.payledger.consensus.log;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.HardState;
+import org.payledger.consensus.core.Position;
 import org.payledger.storage.files.Disk;
 
 /**
- * One replica's log. Every change is durable when its method returns. Any thread may call it, and reads do not wait for
- * writes. After a write has failed, every later one fails too.
+ * One replica's log. Every change is durable when its method returns. One write runs at a time, and beside it any reads
+ * and one call of {@link #tidy}. After a write has failed, every later one fails too.
  */
 public final class Log implements Closeable {
+    /** Reads the records of an earlier release, which share this one's framing. */
+    @FunctionalInterface
+    public interface Format {
+        Change decode(ByteBuffer record);
+    }
+
     private static final int MAX_ZEROS_AHEAD = 1 << 20;
 
-    private final Device device;
     private final int segmentBytes;
     private final SegmentFiles files;
+    private final Format earlier;
     private final Contents contents;
     private final Change.Start identity;
-    private final ReentrantLock writing = new ReentrantLock();
+    private final boolean fromEarlierRelease;
     private final Batch batch = new Batch();
     private volatile @Nullable Segment active;
-    private @Nullable Witness witness;
-    private @Nullable IOException failure;
-    private volatile long serial;
-    private volatile long unsealedSerial;
-    private volatile boolean persisting;
+    private boolean failed;
+    private long serial;
 
-    private Log(Device device, int segmentBytes, SegmentFiles files, Scan scan, Change.Start identity) {
-        this.device = device;
+    private Log(int segmentBytes, SegmentFiles files, Scan scan, Format earlier, Change.Start identity) {
         this.segmentBytes = segmentBytes;
         this.files = files;
+        this.earlier = earlier;
         this.identity = identity;
         contents = scan.contents;
         serial = scan.serial;
+        fromEarlierRelease = scan.version < Batch.VERSION;
     }
 
-    /** Makes a log where there is none, all at once, holding the given entries from an index. */
-    public static void create(Path directory, Member self, long firstIndex, List<Entry> entries) throws IOException {
+    /** Makes a log where there is none, all at once. The entries are committed. */
+    public static void create(Path directory, Change.Start identity, List<Entry> entries) throws IOException {
         Path draft = directory.resolveSibling(directory.getFileName() + ".draft");
         Disk.deleteTree(draft);
         Disk.createDirectories(draft);
-        Vote vote = entries.isEmpty() ? Vote.NONE : new Vote(entries.getLast().term(), null);
-        var identity = new Change.Start(new SecureRandom().nextLong(), self, vote, firstIndex);
-        try (Log log = new Log(Device.REAL, Batch.PAGE_BYTES, new SegmentFiles(draft), new Scan(), identity)) {
-            log.append(entries);
+        Format none = _ -> identity;
+        try (Log log = new Log(Batch.PAGE_BYTES, new SegmentFiles(draft), new Scan(none), none, identity)) {
+            List<Change> changes = new ArrayList<>();
+            entries.forEach(entry -> changes.add(new Change.Appended(entry)));
+            changes.add(new Change.Committed(identity.nextIndex() + entries.size() - 1));
+            log.write(changes);
+            // Damage to the first batch can then be told from a torn write.
+            log.write(List.of());
         }
         Files.move(draft, directory, StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(directory.toAbsolutePath().resolveSibling("."));
@@ -63,22 +73,32 @@ public final class Log implements Closeable {
      *
      * @throws Damaged if anything else is wrong with it
      */
-    public static Log open(Path directory, Device device, int segmentBytes) throws IOException {
+    public static Log open(Path directory, int segmentBytes, Format earlier) throws IOException {
         SegmentFiles files = new SegmentFiles(directory);
         try {
-            Scan scan = new Scan();
+            Scan scan = new Scan(earlier);
             files.load(scan);
             Change.Start identity = scan.contents.restate();
             if (identity == null) throw new Damaged(directory, "it holds no sound batch");
-            return new Log(device, segmentBytes, files, scan, identity);
+            return new Log(segmentBytes, files, scan, earlier, identity);
         } catch (IOException | RuntimeException e) {
             files.close();
             throw e;
         }
     }
 
-    public Member self() {
-        return identity.self();
+    public long id() {
+        return identity.logId();
+    }
+
+    /** The node whose log this is. */
+    public int node() {
+        return identity.node();
+    }
+
+    /** Whether an earlier release was the last to write it, as of when it was opened. */
+    public boolean isFromEarlierRelease() {
+        return fromEarlierRelease;
     }
 
     /** How many batches this log has ever made durable. A copy of the log that is older has a lower count. */
@@ -86,229 +106,155 @@ public final class Log implements Closeable {
         return serial;
     }
 
-    /** The serial that a witness saw this log reach since the machine booted. */
-    public OptionalLong witnessed(Path witnessFile) throws IOException {
-        return Witness.read(witnessFile, identity.logId());
+    public HardState state() {
+        return contents.state();
     }
 
-    /** From now on keeps a witness, which says that this log holds every promise that its replica has made. */
-    public void vouch(Path witnessFile) throws IOException {
-        writing.lock();
-        try {
-            witness = Witness.start(witnessFile, identity.logId(), serial);
-        } finally {
-            writing.unlock();
-        }
-    }
-
-    public Vote vote() {
-        return contents.vote();
+    public long commit() {
+        return contents.commit();
     }
 
     public long firstIndex() {
         return contents.firstIndex();
     }
 
-    public long lastIndex() {
-        return contents.lastIndex();
+    public List<Entry.Summary> summaries() {
+        return contents.summaries();
     }
 
-    /** The last entry, or {@link Position#START} if there is none. */
-    public Position last() {
-        return contents.last();
-    }
-
-    /** The term of an entry, or 0 if the log does not hold it. */
-    public long term(long index) {
+    /** The position at an index, or null if the log does not hold it. */
+    public @Nullable Position at(long index) {
         Contents.Slot slot = contents.slot(index);
-        return slot == null ? 0 : slot.term();
+        return slot == null ? null : slot.entry().position();
     }
 
+    /** The last entry, or null if there is none. */
+    public @Nullable Position last() {
+        return at(contents.lastIndex());
+    }
+
+    /** What the entries after an index take on disk. It does not block. */
     public long bytesAfter(long index) {
         return contents.bytesAfter(index);
     }
 
-    /** The last change of members at or before an index. */
-    public Entry.@Nullable Members membersAt(long index) {
-        return contents.membersAt(index);
+    /** Reads and checks a range of entries, up to the first that the log no longer holds. */
+    public List<Entry> read(long from, long to) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        for (long index = from; index <= to; index++) {
+            Contents.Slot slot = contents.slot(index);
+            if (slot == null) break;
+            try {
+                entries.add(read(slot));
+            } catch (ClosedChannelException e) {
+                if (contents.slot(index) != null) throw e;
+                break;
+            }
+        }
+        return entries;
     }
 
-    public List<Entry.Members> memberChanges() {
-        return contents.memberChanges();
-    }
-
-    /** The serial of the batch that is waiting for the disk now, or 0. */
-    public long waitingSerial() {
-        return persisting ? serial + 1 : 0;
-    }
-
-    /** Reads and checks an entry. Returns null if the log does not hold it. */
-    public @Nullable Entry read(long index) throws IOException {
-        Contents.Slot slot = contents.slot(index);
-        if (slot == null) return null;
-        if (slot.length() == 0) return contents.membersAt(index);
-        Segment segment = slot.segment();
-        ByteBuffer body = Batch.body(segment.read(slot.offset(), slot.length()), 0, segment.number, slot.offset());
-        if (body == null) throw new Damaged(segment.path, "entry " + index + " fails its checksum");
-        return new Entry.Data(slot.term(), index, body.position(1 + 2 * Long.BYTES).slice());
-    }
-
-    /** Appends entries that follow the last one. */
-    public void append(List<? extends Entry> entries) throws IOException {
-        write(entries, null);
-    }
-
-    public void vote(Vote vote) throws IOException {
-        write(List.of(), new Change.Voted(vote));
-    }
-
-    /** Removes the entries above an index. */
-    public void cutAfter(long index) throws IOException {
-        write(List.of(), new Change.Cut(index + 1));
+    /** Writes one batch. The entries replace any that the log has from the first one's index on. */
+    public void write(HardState state, long commit, List<Entry> entries) throws IOException {
+        List<Change> changes = new ArrayList<>(entries.size() + 2);
+        if (!state.equals(contents.state())) changes.add(new Change.Stated(state));
+        if (!entries.isEmpty() && entries.getFirst().index() <= contents.lastIndex()) {
+            changes.add(new Change.Cut(entries.getFirst().index()));
+        }
+        for (Entry entry : entries)
+            changes.add(new Change.Appended(entry));
+        changes.add(new Change.Committed(commit));
+        write(changes);
     }
 
     /** Removes every entry, and continues at an index. */
     public void reset(long nextIndex) throws IOException {
-        write(List.of(), new Change.Reset(nextIndex));
+        write(List.of(new Change.Reset(nextIndex)));
+    }
+
+    /** Whether {@link #tidy} has anything to do. It does not block. */
+    public boolean isUntidy(long firstIndexKept) {
+        return files.obsolete(firstIndexKept) != null || needsSpare();
     }
 
     /**
-     * Makes this the log of a new member that is the only one in its group, and closes it. The log keeps its entries,
-     * and a witness vouches for it.
+     * Gives up the files that hold only entries below an index. Once the log is in real use it also makes the next file
+     * ready, so that no write has to grow one.
      */
-    public void refound(Member sole, long term, Path witnessFile) throws IOException {
-        var start = new Change.Start(new SecureRandom().nextLong(), sole, new Vote(term, null), lastIndex() + 1);
-        write(List.of(new Entry.Members(term, start.nextIndex(), Configuration.of(List.of(sole)))), start);
-        close();
-        Witness.start(witnessFile, start.logId(), serial);
-    }
-
-    /**
-     * Writes an empty batch if the last one held anything. Damage to that one can then be told from a torn write even
-     * without a witness. Does nothing if another write is under way.
-     */
-    public void seal() throws IOException {
-        if (unsealedSerial != serial || !writing.tryLock()) return;
-        try {
-            if (failure == null && unsealedSerial != 0) write(List.of(), null);
-        } finally {
-            writing.unlock();
-        }
-    }
-
-    /** Gives up the files that hold only entries below an index. Only one thread may call this. */
-    public void dropBefore(long index) throws IOException {
-        for (Segment oldest; (oldest = files.obsolete(index)) != null;) {
+    public void tidy(long firstIndexKept) throws IOException {
+        for (Segment oldest; (oldest = files.obsolete(firstIndexKept)) != null;) {
             contents.forget(oldest);
             files.retireOldest();
         }
-    }
-
-    /**
-     * Makes the next file ready once the log is in real use, so that no write has to grow one. Only the thread that
-     * calls {@link #dropBefore} may call this.
-     */
-    public void prepare() throws IOException {
-        Segment current = active;
-        boolean inUse = current != null && current.end > Math.min(MAX_ZEROS_AHEAD, segmentBytes / 2);
-        if (inUse && !files.hasSpare()) files.addSpare(segmentBytes);
+        if (needsSpare()) files.addSpare(segmentBytes);
     }
 
     @Override
     public void close() throws IOException {
-        writing.lock();
-        try (files) {
-            seal();
-        } finally {
-            failure = new IOException("the log is closed");
-            writing.unlock();
-        }
+        files.close();
     }
 
-    private void write(List<? extends Entry> entries, @Nullable Change change) throws IOException {
-        writing.lock();
-        try {
-            if (failure != null) throw new IOException(failure.getMessage(), failure);
-            persisting = true;
-            writeBatch(entries, change);
-        } catch (IOException e) {
-            if (failure == null) failure = e;
-            throw e;
-        } finally {
-            persisting = false;
-            writing.unlock();
-        }
+    private boolean needsSpare() {
+        Segment current = active;
+        return current != null && current.end > Math.min(MAX_ZEROS_AHEAD, segmentBytes / 2) && !files.hasSpare();
     }
 
-    private void writeBatch(List<? extends Entry> entries, @Nullable Change change) throws IOException {
+    private Entry read(Contents.Slot slot) throws IOException {
+        Segment segment = slot.segment();
+        ByteBuffer body = Batch.body(segment.read(slot.offset(), slot.length()), 0, segment.number, slot.offset());
+        if (body != null && Batch.decode(body, earlier) instanceof Change.Appended(Entry entry)) return entry;
+        throw new Damaged(segment.path, slot.entry().position() + " fails its checksum");
+    }
+
+    private void write(List<Change> given) throws IOException {
+        if (failed) throw new IOException("an earlier write to the log failed");
         // Each run starts a new segment, so nothing is ever written over a torn batch.
-        if (active == null || active.end >= segmentBytes || (wouldGrow(active, entries) && files.hasSpare())) {
+        if (active == null || active.end >= segmentBytes || (wouldGrow(active, given) && files.hasSpare())) {
             active = files.next();
         }
         Segment segment = active;
+        List<Change> changes = given;
+        if (segment.end == 0) {
+            changes = new ArrayList<>(given);
+            changes.addFirst(Objects.requireNonNullElse(contents.restate(), identity));
+        }
         batch.begin(segment.number, segment.end);
-        Change.Start start = segment.end > 0 ? null : Objects.requireNonNullElse(contents.restate(), identity);
-        if (start != null) batch.add(start);
-        if (change != null) batch.add(change);
-        int[] offsets = new int[entries.size() + 1];
-        long nextIndex = start != null ? start.nextIndex() : contents.lastIndex() + 1;
-        for (int i = 0; i < entries.size(); i++) {
-            Entry entry = entries.get(i);
-            if (entry.index() != nextIndex + i) {
-                throw new IllegalStateException("entry " + entry.index() + " is not entry " + (nextIndex + i));
-            }
+        int[] offsets = new int[changes.size() + 1];
+        for (int i = 0; i < changes.size(); i++) {
             offsets[i] = batch.offset();
-            switch (entry) {
-                case Entry.Data data -> batch.add(data);
-                case Entry.Members members -> batch.add(record(members));
-            }
+            if (changes.get(i) instanceof Change.Appended(Entry entry)) batch.add(entry);
+            else
+                batch.add(changes.get(i));
         }
-        offsets[entries.size()] = batch.offset();
-        persist(segment);
-        if (start != null) contents.add(start, segment);
-        if (change != null) contents.add(change, segment);
-        for (int i = 0; i < entries.size(); i++) {
-            switch (entries.get(i)) {
-                case Entry.Data data ->
-                    contents.add(data.term(), data.index(), segment, offsets[i], offsets[i + 1] - offsets[i]);
-                case Entry.Members members -> contents.add(record(members), segment);
-            }
-        }
-        if (change != null || !entries.isEmpty()) unsealedSerial = serial;
+        offsets[changes.size()] = batch.offset();
+        int end = persist(segment);
+        for (int i = 0; i < changes.size(); i++)
+            contents.add(changes.get(i), segment, offsets[i], offsets[i + 1] - offsets[i]);
+        segment.end = end;
+        serial++;
     }
 
     /** Errs towards yes, by allowing a page for all that is not the entries' data. */
-    private static boolean wouldGrow(Segment segment, List<? extends Entry> entries) {
+    private static boolean wouldGrow(Segment segment, List<Change> changes) {
         long end = (long) segment.end + Batch.PAGE_BYTES;
-        for (Entry entry : entries) {
-            if (entry instanceof Entry.Data data) end += data.bytes().remaining();
+        for (Change change : changes) {
+            if (change instanceof Change.Appended(Entry entry)) end += entry.data().length;
         }
         return segment.end > 0 && end > segment.allocated;
     }
 
-    private void persist(Segment segment) throws IOException {
+    /** Returns where the next batch goes. */
+    private int persist(Segment segment) throws IOException {
         int end = Batch.roundUp(batch.offset());
         int zerosUpTo = end <= segment.allocated ? 0 : Math.min(segmentBytes, end + Math.min(end, MAX_ZEROS_AHEAD));
         ByteBuffer bytes = batch.finish(serial + 1, zerosUpTo);
         segment.allocated = Math.max(segment.allocated, segment.end + bytes.remaining());
         try {
-            device.persist(segment.channel, bytes, segment.end);
+            Segment.persist(segment.channel, bytes, segment.end);
         } catch (IOException e) {
-            // After a failed fsync the page cache may show bytes that are not on the disk and never will be.
-            try {
-                segment.channel.truncate(segment.end);
-            } catch (IOException _) {
-                throw new Damaged(segment.path, "a failed write cannot be taken back (" + e.getMessage() + ")");
-            }
+            failed = true;
             throw new IOException("cannot write " + segment.path + ": " + e.getMessage(), e);
         }
-        segment.end = end;
-        long written = serial + 1;
-        serial = written;
-        if (witness != null) witness.raise(written);
-    }
-
-    private static Change record(Entry.Members members) {
-        return new Change.Reconfigured(members.term(), members.index(), members.configuration());
+        return end;
     }
 }

@@ -9,11 +9,20 @@ import org.payledger.storage.UnknownFormat;
 
 /** Reads a log's segments, oldest first, and tells a torn tail from damage. */
 final class Scan {
-    private record Header(long serial, int recordBytes) {}
+    private record Header(int version, long serial, int recordBytes) {}
 
     final Contents contents = new Contents();
     /** The serial of the last sound batch, or 0. */
     long serial;
+    /** Where the last sound batch begins in its segment. */
+    int lastBatch;
+    /** The format of the last sound batch. */
+    int version = Batch.VERSION;
+    private final Log.Format earlier;
+
+    Scan(Log.Format earlier) {
+        this.earlier = earlier;
+    }
 
     /**
      * Adds a segment's sound batches to the contents, and sets its end. Whether a bad batch at the end of a segment
@@ -35,6 +44,8 @@ final class Scan {
                 at += length;
             }
             serial = header.serial();
+            lastBatch = offset;
+            version = header.version();
             offset = Batch.roundUp(at);
         }
         segment.end = offset;
@@ -52,13 +63,7 @@ final class Scan {
 
     private void add(ByteBuffer record, Segment segment, int offset, int length) throws Damaged {
         try {
-            if (record.get() == Batch.DATA) {
-                contents.add(record.getLong(), record.getLong(), segment, offset, length);
-            } else {
-                byte[] change = new byte[record.remaining()];
-                record.get(change);
-                contents.add(Batch.CHANGES.decode(change), segment);
-            }
+            contents.add(Batch.decode(record, earlier), segment, offset, length);
         } catch (RuntimeException e) {
             throw new Damaged(segment.path, "the record at byte " + offset + " makes no sense (" + e + ")");
         }
@@ -69,8 +74,8 @@ final class Scan {
         ByteBuffer body = Batch.body(file.slice(offset, Batch.HEADER_BYTES), 0, segment.number, offset);
         if (body == null || body.remaining() != Batch.HEADER_BODY_BYTES) return null;
         int version = body.getInt();
-        if (version != Batch.VERSION) throw new UnknownFormat(segment.path, "format version " + version);
-        return new Header(body.getLong(), body.getInt());
+        if (version > Batch.VERSION) throw new UnknownFormat(segment.path, "format version " + version);
+        return new Header(version, body.getLong(), body.getInt());
     }
 
     private static @Nullable List<ByteBuffer> records(ByteBuffer file, int offset, Header header, Segment segment) {

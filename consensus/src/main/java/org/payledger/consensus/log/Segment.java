@@ -37,6 +37,13 @@ final class Segment implements Closeable {
         return Long.parseLong(file.getFileName().toString().substring(0, 12));
     }
 
+    /** Writes bytes, and returns when they are durable. */
+    static void persist(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+        for (long at = offset; bytes.hasRemaining();)
+            at += file.write(bytes, at);
+        file.force(false);
+    }
+
     /** Reads as much of a range as the file holds. */
     ByteBuffer read(int offset, int length) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(length);

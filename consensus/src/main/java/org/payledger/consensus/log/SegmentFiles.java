@@ -49,8 +49,11 @@ final class SegmentFiles implements Closeable {
                 blank.add(file);
             }
         }
-        // A process that was killed may have left its last batch in the page cache.
-        if (!used.isEmpty()) used.getLast().channel.force(false);
+        if (!used.isEmpty()) {
+            // The last batch may be only in the page cache. If its fsync failed, no later one would write it.
+            Segment last = used.getLast();
+            Segment.persist(last.channel, last.read(scan.lastBatch, last.end - scan.lastBatch), scan.lastBatch);
+        }
         for (Path file : blank)
             Files.delete(file);
         Disk.sync(directory);
@@ -87,7 +90,7 @@ final class SegmentFiles implements Closeable {
         Path draft = directory.resolve(DRAFT);
         try (FileChannel file = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             for (int at = 0; at < bytes; at += ZEROS.capacity())
-                Device.REAL.persist(file, ZEROS.slice(0, Math.min(ZEROS.capacity(), bytes - at)), at);
+                Segment.persist(file, ZEROS.slice(0, Math.min(ZEROS.capacity(), bytes - at)), at);
         }
         recycle(draft);
     }

@@ -1,5 +1,6 @@
 /**
- * A replica's write-ahead log: its entries, its vote and its identity, in append-only files.
+ * A replica's write-ahead log: its entries, its vote and its identity, in append-only files. Its methods block, so they
+ * run on workers.
  *
  * <p>
  * A <em>batch</em> is the records of one write and one fsync. Batches are numbered by a <em>serial</em> that only ever

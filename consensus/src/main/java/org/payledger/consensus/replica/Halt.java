@@ -3,25 +3,27 @@ package org.payledger.consensus.replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Diverged;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.storage.UnknownFormat;
 
 /** Why a replica stopped, and what it must do before it runs again. */
-final class Halt extends Exception {
+final class Halt extends RuntimeException {
     /** What becomes of a replica's files. */
     enum Remedy {
+        /** Nothing is wrong: it has a checkpoint to load or an order to obey, or was overruled or closed. */
+        RESTART,
         /** They are sound: open them again after a pause. */
         REOPEN,
         /** They may be wrong: be rebuilt if the group can do without this replica, or else check them and go on. */
         DOUBT,
-        /** They have lost promises: wait to be rebuilt. */
+        /** They are missing or damaged: start afresh once the others turn to this replica. */
         REBUILD,
-        /** A leader has asked for a new incarnation: replace them. */
-        RENEW,
-        /** Nothing: the replica was closed or has an operator's order to carry out. */
-        NONE
+        /** Only an operator can say: leave them as they are. */
+        STOP
     }
 
     final Remedy remedy;
@@ -35,11 +37,12 @@ final class Halt extends Exception {
         this.remedy = remedy;
     }
 
-    /** Judges a failure of the log, the checkpoints or the engine. */
+    /** Judges a failure of the log, the checkpoints or the protocol. */
     static Halt of(Throwable failure) {
         return switch (unwrap(failure)) {
             case Halt halt -> halt;
             case Damaged damaged -> new Halt(Remedy.REBUILD, String.valueOf(damaged.getMessage()));
+            case Diverged diverged -> new Halt(Remedy.STOP, String.valueOf(diverged.getMessage()));
             case UnknownFormat unknown -> new Halt(Remedy.REOPEN, String.valueOf(unknown.getMessage()));
             case FileSystemException named when named.getReason() == null ->
                 new Halt(Remedy.REOPEN, "its disk failed: " + named);
@@ -48,10 +51,14 @@ final class Halt extends Exception {
         };
     }
 
-    /** Judges a failure of the state machine, which may come from a bad file in its checkpoint. */
+    /** Judges a failure of the state machine. An I/O error says nothing against the files, but anything else may. */
     static Halt ofStateMachine(Throwable failure) {
         Throwable cause = unwrap(failure);
-        if (cause instanceof UnknownFormat) return of(cause);
+        for (Throwable inner = cause; inner != null; inner = inner.getCause()) {
+            // A file that was there a moment ago and is gone now is damage, and not a passing error.
+            boolean passing = inner instanceof IOException && !(inner instanceof NoSuchFileException);
+            if (passing || inner instanceof UnknownFormat || inner instanceof Halt) return of(inner);
+        }
         return new Halt(Remedy.DOUBT, "its state machine failed: " + cause, cause);
     }
 

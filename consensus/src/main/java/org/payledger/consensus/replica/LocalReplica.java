@@ -1,44 +1,88 @@
 package org.payledger.consensus.replica;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.Arrays;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.payledger.consensus.ConsensusException;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
-import org.payledger.consensus.checkpoint.Checkpoints;
-import org.payledger.consensus.checkpoint.Download;
-import org.payledger.consensus.engine.Envelope;
-import org.payledger.consensus.engine.Proposal;
-import org.payledger.consensus.log.Damaged;
-import org.payledger.net.Network;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.core.Trust;
+import org.payledger.consensus.core.Voice;
+import org.payledger.consensus.replica.Halt.Remedy;
+import org.payledger.consensus.replica.Opening.Plan;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Passes the calls of this node and of its peers to a replica's current run, and refuses them when there is none. */
+/** Takes one replica from run to run until it is closed, and refuses what is asked of it between them. */
 final class LocalReplica<A> implements Replica<A> {
-    private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
     private static final String NOT_RUNNING = "the replica is not running";
+    private static final long CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** In election timeouts: how long a doubted replica asks to be excused. */
+    private static final int DOUBT_TIMEOUTS = 15;
 
-    /** Makes a reply from a checkpoint. */
-    @FunctionalInterface
-    private interface CheckpointReader {
-        byte[] read(Checkpoints.Pin checkpoint) throws IOException;
+    final Site site;
+
+    private final Loop loop;
+    private final StateMachine<A> machine;
+    private final ForcedQuorum order;
+    private final StatusBoard board;
+    private final ReplicaClock clock;
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    /** Those of the present run or opening, or of the last. */
+    private Jobs jobs;
+    private @Nullable Run<A> run;
+    /** Files that still have to be closed. */
+    private @Nullable ReplicaFiles files;
+    private Lineage lineage = Lineage.FIRST;
+    private List<Integer> members = List.of();
+    private Plan plan = new Plan.AsTheyAre();
+    /** Whether it has no files that it can use, and waits for the others to turn to it. */
+    private boolean lost;
+    private volatile boolean closed;
+    private boolean choresRunning;
+    private long choresAt;
+    private long pauseNanos;
+    private long haltedAt;
+
+    LocalReplica(Site site, StateMachine<A> machine) {
+        this.site = site;
+        this.machine = machine;
+        loop = site.loop();
+        order = new ForcedQuorum(site);
+        board = new StatusBoard(site.group(), machine);
+        clock = new ReplicaClock(loop, site.timing(), this::doubtMachine);
+        jobs = new Jobs(loop, this::halted);
     }
 
-    private final Setting setting;
-    private final Supervisor<A> supervisor;
-    private final Thread thread;
+    void start() {
+        loop.execute(() -> {
+            open();
+            tick();
+        });
+    }
 
-    LocalReplica(Setting setting, StateMachine<A> machine) {
-        this.setting = setting;
-        supervisor = new Supervisor<>(setting, machine);
-        thread = Thread.ofPlatform().name("replica-" + setting.group()).daemon().start(supervisor);
+    /** The present run, for the loop to look at. */
+    @Nullable
+    Run<A> run() {
+        return run;
     }
 
     boolean isOpen() {
-        return thread.isAlive();
+        return !stopped.isDone();
     }
 
     @Override
@@ -46,139 +90,293 @@ final class LocalReplica<A> implements Replica<A> {
         if (entry.length > MAX_ENTRY_BYTES) {
             throw new IllegalArgumentException("an entry of " + entry.length + " bytes is over " + MAX_ENTRY_BYTES);
         }
-        Run<A> run = supervisor.running();
-        if (run == null || !run.engine.leads()) return false;
-        Proposal proposal = run.applier.admit(entry, attachment, run.reads::board);
-        if (proposal != null) run.engine.propose(proposal);
-        return proposal != null;
+        if (!loop.isCurrent()) throw new IllegalStateException("entries are proposed on the replica's loop");
+        return run != null && run.append(entry, attachment);
     }
 
     @Override
     public void read(Runnable task, Runnable refused) {
-        Run<A> run = supervisor.running();
-        if (run == null || !run.engine.leads()) {
-            refused.run();
-        } else {
-            run.reads.add(task, refused);
-        }
+        loop.enter(() -> {
+            if (run == null) refused.run();
+            else
+                run.read(task, refused);
+        });
     }
 
     @Override
     public void readLocal(Runnable task, Runnable refused) {
-        Run<A> run = supervisor.running();
-        if (run == null || !status().caughtUp()) {
-            refused.run();
-        } else {
-            run.localReads.add(task, refused);
-        }
+        loop.enter(() -> {
+            if (run == null) refused.run();
+            else
+                run.readLocal(task, refused);
+        });
     }
 
     @Override
     public ReplicaStatus status() {
-        return supervisor.status();
+        return board.status();
     }
 
     @Override
     public CompletableFuture<Void> transferLeadership(int node) {
-        return whileRunning(run -> run.transferLeadership(node));
+        return asLeader(leadership -> leadership.handOver(node));
     }
 
     @Override
     public CompletableFuture<Void> addMember(int node) {
-        return whileRunning(run -> run.admissions.invite(node));
+        return asLeader(leadership -> leadership.add(node));
     }
 
     @Override
     public CompletableFuture<Void> removeMember(int node) {
-        return whileRunning(run -> run.admissions.remove(node));
+        return asLeader(leadership -> leadership.remove(node));
     }
 
     @Override
     public CompletableFuture<Void> checkpoint() {
-        return whileRunning(run -> run.engine.checkpoint());
+        return whileRunning(running -> running.checkpointer.request());
     }
 
     @Override
     public void halt(String reason) {
-        Run<A> run = supervisor.running();
-        if (run != null) run.applier.fail(new Halt(Halt.Remedy.DOUBT, reason));
+        loop.execute(() -> {
+            if (run != null) jobs.halt(new Halt(Remedy.DOUBT, reason));
+        });
     }
 
     @Override
-    public void close() {
-        supervisor.close();
-        try {
-            thread.join(CLOSE_LIMIT);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+    public CompletableFuture<Void> close() {
+        loop.execute(() -> {
+            if (closed) return;
+            closed = true;
+            lost = false;
+            jobs.halt(new Halt(Remedy.RESTART, "it was closed"));
+            board.show(Phase.HALTED, "it was closed");
+            jobs.drained().thenCompose(_ -> closeFiles()).handle((_, _) -> clock.advance())
+                    .thenCompose(_ -> loop.offload(Loop.Workers.URGENT, Jobs.callable(lastStamp(clock.wallMicros()))))
+                    .whenComplete((_, _) -> stopped.complete(null));
+        });
+        return stopped.copy();
+    }
+
+    /** Takes a peer's message, on the loop. */
+    void receive(int from, Wire.Packet packet) {
+        Message message = packet.message();
+        Run<A> running = run;
+        if (running == null) {
+            if (lost && message != null) receiveWhileLost(from, packet.lineage(), message);
+        } else if (packet.lineage().overrules(lineage)) {
+            RaftLog log = running.raft.log();
+            plan = log.last().index() == 0
+                    ? new Plan.Renew(packet.lineage())
+                    : new Plan.SetAside(packet.lineage(),
+                            Retirement.losesCommits(lineage, log.commit(), packet.lineage()));
+            jobs.halt(new Halt(Remedy.RESTART, "a forced quorum has overruled it"));
+        } else if (lineage.overrules(packet.lineage())) {
+            if (message != null) site.send(from, lineage, null);
+        } else if (message != null) {
+            running.handle(() -> running.raft.step(from, message));
         }
     }
 
-    /** Takes a request of the Raft protocol. */
-    void receive(int fromNode, byte[] request, Network.Responder responder) {
-        Run<A> run = supervisor.running();
-        if (run == null) {
-            responder.refuse(NOT_RUNNING);
-        } else {
-            run.engine.receive(fromNode, request, responder);
-        }
-    }
-
-    /** Takes a {@link Request}. */
-    void answer(int fromNode, byte[] bytes, Network.Responder responder) {
-        Request request = Neighbours.REQUESTS.decode(Arrays.copyOfRange(bytes, Envelope.BYTES, bytes.length));
-        CompletableFuture<byte[]> reply = switch (request) {
-            case Request.Compare compare -> {
-                Standing standing = supervisor.standing(compare);
-                yield standing == null
-                        ? notRunning()
-                        : CompletableFuture.completedFuture(Neighbours.STANDINGS.encode(standing));
+    /** Answers a peer's request, on the loop. */
+    CompletableFuture<byte[]> answer(int from, Request request) {
+        return switch (request) {
+            case Request.Claim claim -> answer(run == null && !jobs.hasEnded() && !order.isDecided()
+                    ? Request.Answer.NOT_YET
+                    : order.judge(from, claim, run, clock.advance()));
+            case Request.Excuse _ -> {
+                Leadership leadership = run == null ? null : run.serving();
+                boolean excused = leadership != null && leadership.leader.excuse(from);
+                yield answer(excused ? Request.Answer.AGREED : Request.Answer.NOT_EXCUSED);
             }
-            case Request.Join join ->
-                whileRunning(run -> run.admissions.judge(fromNode, join)).thenApply(Neighbours.VERDICTS::encode);
-            case Request.Describe(long index) -> fromCheckpoint(index,
-                    checkpoint -> Neighbours.MANIFESTS.encode(checkpoint.manifest()));
-            case Request.Read(long index, int file, long offset, int length) -> fromCheckpoint(index, checkpoint -> {
-                long size = checkpoint.manifest().files().get(file).bytes();
-                if (length < 0 || length > Download.CHUNK_BYTES || offset < 0 || offset > size - length) {
-                    throw new ConsensusException("the range is not within the file");
-                }
-                return checkpoint.read(file, offset, length);
-            });
-            case Request.Suspect(long index, int file) -> fromCheckpoint(index, checkpoint -> {
-                checkpoint.verify(checkpoint.manifest().files().get(file));
-                return new byte[0];
-            });
+            case Request.Compare _ -> CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
+            case Request.OfCheckpoint part ->
+                run == null ? Leadership.failure(NOT_RUNNING) : run.checkpointer.serve(part);
         };
-        reply.whenComplete((answer, failure) -> {
-            if (failure == null) {
-                responder.reply(answer);
+    }
+
+    private static CompletableFuture<byte[]> answer(Request.Answer answer) {
+        return CompletableFuture.completedFuture(Wire.ANSWERS.encode(answer));
+    }
+
+    /** Damaged files are left alone until the others show that they can go on, as an operator may yet need them. */
+    private void receiveWhileLost(int from, Lineage theirs, Message message) {
+        if (message instanceof Message.VoteRequest request && !request.binding()) {
+            site.send(from, theirs, new Message.Vote(0, request.ballot(), new Voice(Trust.DAMAGED, 0), true));
+        } else if (message instanceof Message.VoteRequest || message instanceof Message.Append
+                || message instanceof Message.Offer) {
+            plan = new Plan.Renew(theirs);
+            open();
+        }
+    }
+
+    private void open() {
+        if (closed) return;
+        lost = false;
+        Jobs started = new Jobs(loop, this::halted);
+        jobs = started;
+        Plan chosen = plan;
+        plan = new Plan.AsTheyAre();
+        Opening opening = Opening.now(site, clock);
+        ReplicaFiles old = files;
+        started.offload(Loop.Workers.URGENT, () -> {
+            if (old != null) old.close();
+            Opening.Opened opened = opening.open(chosen, machine);
+            // The run may have ended meanwhile, and whoever comes next closes the files.
+            files = opened.files();
+            return opened;
+        }, opened -> {
+            long now = clock.advance();
+            boolean sure = opened.sure() && opening.generation() == site.witness().generation();
+            Run<A> begun = new Run<>(site, started, clock, opened.files(), sure, machine, board::show);
+            run = begun;
+            lineage = begun.lineage;
+            order.done();
+            opened.order().ifPresent(givenAt -> order.order(givenAt, now));
+            tendRun(begun, now);
+        });
+    }
+
+    private void halted(Halt halt) {
+        Run<A> ended = run;
+        run = null;
+        if (!order.isDecided() || halt.remedy != Remedy.RESTART) order.decline(halt.reason());
+        if (halt.remedy == Remedy.RESTART) {
+            board.show(Phase.CATCHING_UP, null);
+        } else if (halt.remedy == Remedy.REBUILD && ended == null) {
+            board.show(Phase.REJOINING, halt.reason() + "; it waits for a majority of the others to take it back");
+        } else {
+            LOG.error("The replica of group {} has halted: {}", site.group(), halt.reason(), halt.getCause());
+            board.show(Phase.HALTED, halt.reason());
+        }
+        if (ended != null) {
+            members = ended.raft.log().members().all();
+            ended.stop();
+        }
+        jobs.drained().thenRunAsync(() -> {
+            if (!closed) remedy(halt);
+        }, loop);
+    }
+
+    private void remedy(Halt halt) {
+        switch (halt.remedy) {
+            case RESTART -> open();
+            case REOPEN -> loop.schedule(nextPause(), this::open);
+            case DOUBT -> {
+                long pause = nextPause();
+                long until = clock.advance() + pause + DOUBT_TIMEOUTS * site.timing().timeout();
+                loop.schedule(pause, () -> askToBeExcused(until));
+            }
+            case REBUILD -> {
+                lost = true;
+                board.show(Phase.REJOINING, halt.reason() + "; it waits for a majority of the others to take it back");
+            }
+            case STOP -> {
+            }
+        }
+    }
+
+    private void askToBeExcused(long until) {
+        if (closed) return;
+        List<CompletableFuture<Boolean>> answers = site.peersWith(members).stream()
+                .map(peer -> site.ask(peer, new Request.Excuse()).handle((answer, _) -> answer != null
+                        && Wire.ANSWERS.read(new Decoder(answer)) == Request.Answer.AGREED))
+                .toList();
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
+            boolean excused = answers.stream().anyMatch(CompletableFuture::resultNow);
+            if (excused || answers.isEmpty() || clock.advance() >= until) {
+                plan = excused ? new Plan.Renew(lineage) : new Plan.Verify();
+                open();
             } else {
-                responder.refuse(failure.toString());
+                loop.schedule(site.timing().timeout(), () -> askToBeExcused(until));
             }
         });
     }
 
-    private CompletableFuture<byte[]> fromCheckpoint(long index, CheckpointReader reader) {
-        return whileRunning(run -> {
-            try (Checkpoints.Pin checkpoint = run.holdings.checkpoints().pinForPeer(index)) {
-                if (checkpoint == null) throw new ConsensusException("checkpoint " + index + " is gone");
-                return CompletableFuture.completedFuture(reader.read(checkpoint));
-            } catch (IOException e) {
-                run.applier.fail(e instanceof Damaged ? e : new Halt(Halt.Remedy.DOUBT, "its disk failed: " + e));
-                return CompletableFuture.failedFuture(e);
-            }
+    /** Pauses longer for each halt that follows closely on another. */
+    private long nextPause() {
+        boolean again = loop.nanoTime() - haltedAt < 3 * MAX_PAUSE_NANOS;
+        pauseNanos = again ? Math.clamp(2 * pauseNanos, FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS) : FIRST_PAUSE_NANOS;
+        haltedAt = loop.nanoTime();
+        return pauseNanos;
+    }
+
+    /** The replicas of a node tick together, so that their heartbeats share packets. */
+    private void tick() {
+        if (closed) return;
+        long period = site.timing().heartbeat();
+        long delay = period - Math.floorMod(loop.nanoTime(), period);
+        loop.schedule(delay < period / 8 ? delay + period : delay, this::tick);
+        long now = clock.advance();
+        if (run != null) tendRun(run, now);
+        if (!choresRunning && now >= choresAt) doChores(now);
+    }
+
+    private void tendRun(Run<A> running, long now) {
+        if (order.tend(running, now)) {
+            plan = new Plan.Force();
+            jobs.halt(new Halt(Remedy.RESTART, "an operator has given an order"));
+        } else {
+            running.tick();
+        }
+    }
+
+    /** Keeps the witness young, and looks for what an operator may have left or taken away. */
+    private void doChores(long now) {
+        record Found(OptionalLong order, Optional<Path> setAside) {}
+        choresRunning = true;
+        choresAt = now + CHORE_NANOS;
+        long wallMicros = clock.wallMicros();
+        Run<A> running = run;
+        loop.offload(Loop.Workers.URGENT, () -> {
+            if (!closed) site.witness().refresh(wallMicros);
+            ReplicaDirectory directory = site.directory();
+            return new Found(running == null ? OptionalLong.empty() : directory.takeOrder(),
+                    directory.setAsideWithLoss());
+        }).whenComplete((found, _) -> {
+            choresRunning = false;
+            if (found == null) return;
+            board.noteSetAside(found.setAside.orElse(null));
+            if (running == run) found.order.ifPresent(givenAt -> order.order(givenAt, clock.advance()));
         });
     }
 
-    /** Does something on a worker, since the engine's locks may be held while it waits for the disk. */
-    private <T> CompletableFuture<T> whileRunning(Function<Run<A>, CompletableFuture<T>> action) {
-        Run<A> run = supervisor.running();
-        if (run == null) return notRunning();
-        return CompletableFuture.supplyAsync(() -> action.apply(run), setting.workers()).thenCompose(begun -> begun);
+    private void doubtMachine() {
+        LOG.warn("The clock has leapt ahead, so group {} takes this machine to have been paused or restored",
+                site.group());
+        site.witness().revoke();
+        if (run != null) run.raft.doubt();
     }
 
-    private static <T> CompletableFuture<T> notRunning() {
-        return CompletableFuture.failedFuture(new ConsensusException(NOT_RUNNING));
+    private CompletableFuture<Boolean> closeFiles() {
+        ReplicaFiles open = files;
+        return loop.offload(Loop.Workers.URGENT, Jobs.callable(() -> {
+            if (open != null) open.close();
+        }));
+    }
+
+    private Jobs.Chore lastStamp(long wallMicros) {
+        return () -> {
+            site.witness().refresh(wallMicros);
+            site.witness().close();
+        };
+    }
+
+    private CompletableFuture<Void> asLeader(Function<Leadership, CompletableFuture<Void>> action) {
+        return whileRunning(running -> {
+            Leadership leadership = running.serving();
+            return leadership == null ? Leadership.failure("this replica does not lead") : action.apply(leadership);
+        });
+    }
+
+    private CompletableFuture<Void> whileRunning(Function<Run<A>, CompletableFuture<Void>> action) {
+        return CompletableFuture.supplyAsync(() -> {
+            Run<A> running = run;
+            if (running == null) return Leadership.<Void>failure(NOT_RUNNING);
+            CompletableFuture<Void> begun = action.apply(running);
+            running.handle(() -> {});
+            return begun;
+        }, loop).thenCompose(begun -> begun);
     }
 }

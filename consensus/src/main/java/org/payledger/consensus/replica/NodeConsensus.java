@@ -1,100 +1,125 @@
 package org.payledger.consensus.replica;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.StateMachine;
-import org.payledger.consensus.engine.Envelope;
-import org.payledger.consensus.log.Device;
+import org.payledger.consensus.log.Witness;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.MalformedException;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
+import org.payledger.runtime.Loops;
 
-/** Holds a node's replicas, and routes its peers' requests to them. */
+/** Holds a node's replicas, and routes its peers' messages to their loops. */
 public final class NodeConsensus implements Consensus {
-    /** Idle threads end by themselves. It is never shut down, so that a late callback still finds a thread. */
-    private static final Executor WORKERS = Executors
-            .newCachedThreadPool(Thread.ofPlatform().name("consensus-", 0).daemon().factory());
-
     private final ConsensusOptions options;
     private final Network network;
-    private final Device device;
+    private final Loops loops;
     private final Map<Integer, LocalReplica<?>> replicas = new ConcurrentHashMap<>();
+    private final Map<Integer, Witness> witnesses = new ConcurrentHashMap<>();
 
-    public NodeConsensus(ConsensusOptions options, Network network, Device device) {
+    public NodeConsensus(ConsensusOptions options, Network network, Loops loops) {
         this.options = options;
         this.network = network;
-        this.device = device;
-        network.serve(Service.RAFT, route(replica -> replica::receive));
-        network.serve(Service.RECOVERY, route(replica -> replica::answer));
+        this.loops = loops;
+        network.receive(Service.RAFT, this::receive);
+        network.serve(Service.RECOVERY, this::answer);
     }
 
     @Override
-    public synchronized void found(int group, List<Integer> members, boolean firstTime) throws IOException {
-        Setting setting = setting(group, List::of);
-        if (firstTime) delete(group);
-        if (setting.home().hasLog()) return;
-        setting.home().found(network.self(), members, null);
-        if (!firstTime) return;
-        try (Holdings holdings = Holdings.open(setting.home(), device, options.checkpointLogBytes())) {
-            holdings.log().vouch(setting.witness());
-        }
+    public CompletableFuture<Void> found(int group, List<Integer> members, boolean firstTime) {
+        Site site = site(group, List::of);
+        Loop loop = site.loop();
+        return onLoop(site, () -> {
+            if (isOpen(group)) throw new IllegalStateException("group " + group + " is already open");
+            long logId = loop.random().nextLong();
+            long nowMicros = loop.wallMicros();
+            return loop.offload(Loop.Workers.URGENT, Jobs.callable(() -> {
+                if (firstTime) site.directory().delete();
+                if (site.directory().hasLog()) return;
+                site.directory().found(site.self(), members, null, logId);
+                if (!firstTime) return;
+                try (ReplicaFiles files = ReplicaFiles.open(site)) {
+                    site.witness().vouch(files.log(), site.witness().generation(), nowMicros);
+                }
+            }));
+        });
     }
 
     @Override
     public synchronized <A> Replica<A> open(int group, Supplier<? extends Collection<Integer>> peers,
             StateMachine<A> machine) {
-        LocalReplica<?> before = replicas.get(group);
-        if (before != null && before.isOpen()) throw new IllegalStateException("group " + group + " is already open");
-        var replica = new LocalReplica<>(setting(group, peers), machine);
+        if (isOpen(group)) throw new IllegalStateException("group " + group + " is already open");
+        var replica = new LocalReplica<>(site(group, peers), machine);
         replicas.put(group, replica);
+        replica.start();
         return replica;
     }
 
     @Override
-    public synchronized void delete(int group) throws IOException {
+    public CompletableFuture<Void> delete(int group) {
         LocalReplica<?> replica = replicas.get(group);
-        if (replica != null) {
-            replica.close();
-            if (replica.isOpen()) throw new IOException("the replica of group " + group + " has not stopped");
-            replicas.remove(group);
-        }
-        Setting setting = setting(group, List::of);
-        setting.home().delete();
-        Files.deleteIfExists(setting.witness());
+        Site site = replica == null ? site(group, List::of) : replica.site;
+        CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.close();
+        return closed.thenCompose(_ -> onLoop(site, () -> Retirement.retire(site)))
+                .thenRun(() -> replicas.remove(group));
     }
 
     @Override
-    public synchronized void close() {
-        CompletableFuture.allOf(replicas.values().stream()
-                .map(replica -> CompletableFuture.runAsync(replica::close, WORKERS))
-                .toArray(CompletableFuture<?>[]::new)).join();
-        replicas.clear();
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.allOf(
+                new TreeMap<>(replicas).values().stream().map(Replica::close).toArray(CompletableFuture<?>[]::new));
     }
 
-    private Setting setting(int group, Supplier<? extends Collection<Integer>> peers) {
-        return new Setting(group, options, network, device, WORKERS, new Neighbours(group, network, peers));
+    private boolean isOpen(int group) {
+        LocalReplica<?> replica = replicas.get(group);
+        return replica != null && replica.isOpen();
     }
 
-    private Network.Handler route(Function<LocalReplica<?>, Network.Handler> service) {
-        return (fromNode, request, responder) -> {
-            int group = Envelope.group(request);
-            LocalReplica<?> replica = replicas.get(group);
-            if (replica == null) {
-                responder.refuse("this node has no replica of group " + group);
-            } else {
-                service.apply(replica).handle(fromNode, request, responder);
-            }
-        };
+    private Site site(int group, Supplier<? extends Collection<Integer>> peers) {
+        Witness witness = witnesses.computeIfAbsent(group,
+                _ -> new Witness(options.witnessDirectory().resolve("group-" + group), options.bootId()));
+        return new Site(group, options, network, loops.ofShard(group), loops.all().size(), witness, peers);
+    }
+
+    private static CompletableFuture<Void> onLoop(Site site, Supplier<CompletableFuture<Boolean>> action) {
+        return CompletableFuture.supplyAsync(action, site.loop()).thenCompose(begun -> begun).thenRun(() -> {});
+    }
+
+    private void receive(int from, byte[] bytes) {
+        try {
+            Decoder in = new Decoder(bytes);
+            LocalReplica<?> replica = replicas.get(Wire.group(in));
+            if (replica == null || from == network.self()) return;
+            Wire.Packet packet = Wire.packet(in);
+            replica.site.loop().enter(() -> replica.receive(from, packet));
+        } catch (MalformedException _) {
+            // It comes from a later release, and any message may be lost.
+        }
+    }
+
+    private void answer(int from, byte[] bytes, Network.Responder responder) {
+        Decoder in = new Decoder(bytes);
+        int group = Wire.group(in);
+        Request request = Wire.request(in);
+        LocalReplica<?> replica = replicas.get(group);
+        if (replica == null) {
+            responder.refuse("this node has no replica of group " + group);
+            return;
+        }
+        replica.site.loop().enter(() -> replica.answer(from, request).whenComplete((answer, failure) -> {
+            if (failure == null) responder.reply(answer);
+            else
+                responder.refuse(failure.toString());
+        }));
     }
 }

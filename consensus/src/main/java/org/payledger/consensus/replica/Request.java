@@ -1,33 +1,45 @@
 package org.payledger.consensus.replica;
 
-import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.log.Member;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
 import org.payledger.ledger.codec.Tag;
 
 /** What one replica asks of another, outside the Raft protocol. */
 sealed interface Request {
-    /** Asks for a {@link Standing}, and leaves the peer a copy of the sender's serial. */
+    /** The answer to a claim, or to a request to be excused. */
+    enum Answer {
+        AGREED,
+        /** The peer is still opening its files. */
+        NOT_YET,
+        HAS_LEADER,
+        HAS_MORE,
+        HAS_ORDER,
+        /** The leader needs the asker, or the peer does not lead. */
+        NOT_EXCUSED
+    }
+
+    /** Says that the sender is about to force a quorum. */
     @Tag(1)
-    record Compare(Member member, long serial) implements Request {}
+    record Claim(Lineage lineage, Position last) implements Request {}
 
-    /**
-     * Asks a leader for a {@link Verdict}.
-     *
-     * @param member who the sender is, or null if it has no log that it can trust
-     * @param fresh whether that member has never been in a configuration
-     */
+    /** Asks a leader whether the group can do without the sender's files. */
     @Tag(2)
-    record Join(@Nullable Member member, boolean fresh) implements Request {}
+    record Excuse() implements Request {}
 
-    /** Asks for the manifest of a checkpoint. */
+    /** Asks for the peer's lineage. */
     @Tag(3)
-    record Describe(long index) implements Request {}
+    record Compare() implements Request {}
 
-    /** Asks for a range of a checkpoint's file. */
+    /** Asks about the checkpoint at an index. */
     @Tag(4)
-    record Read(long index, int file, long offset, int length) implements Request {}
+    record OfCheckpoint(long index, Part part, int file, long offset, int length) implements Request {}
 
-    /** Says that a checkpoint's file arrived with the wrong checksum. */
-    @Tag(5)
-    record Suspect(long index, int file) implements Request {}
+    /** What is asked about a checkpoint. */
+    enum Part {
+        MANIFEST,
+        /** A range of a file. */
+        RANGE,
+        /** A file arrived with the wrong checksum, so the peer should check its own copy. */
+        SUSPECT
+    }
 }

@@ -1,216 +1,217 @@
 package org.payledger.consensus.replica;
 
-import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.payledger.consensus.ConsensusException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
-import org.payledger.consensus.ReplicaStatus.Phase;
-import org.payledger.consensus.checkpoint.Download;
-import org.payledger.consensus.engine.Engine;
-import org.payledger.consensus.engine.EngineParts;
-import org.payledger.consensus.jraft.JRaftEngine;
-import org.payledger.consensus.log.Configuration;
+import org.payledger.consensus.StateMachine;
+import org.payledger.consensus.core.Leader;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.core.Ready;
 import org.payledger.consensus.log.Log;
-import org.payledger.consensus.log.Member;
-import org.payledger.consensus.log.Position;
-import org.payledger.consensus.replica.Halt.Remedy;
-import org.payledger.storage.files.Disk;
+import org.payledger.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica whose engine is running. Only the supervisor calls {@link #tend} and {@link #close}. */
-final class Run<A> implements AutoCloseable {
+/**
+ * A replica from the opening of its files to its next halt. Whatever happens in a turn of the loop is given to the
+ * protocol at once. At {@link Loop.Stage#APPLY} it applies entries and answers reads, and at
+ * {@link Loop.Stage#REPLICATE} it sends its messages and starts one write.
+ */
+final class Run<A> {
     private static final Logger LOG = LoggerFactory.getLogger(Run.class);
-    private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** A follower is caught up while it has applied what was committed this long ago. */
-    private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CACHE_BYTES = 4 << 20;
 
-    final Holdings holdings;
-    final Applier<A> applier;
-    final Engine engine;
-    final Admissions admissions;
-    final Reads reads;
-    final Reads localReads;
-    private final Setting setting;
-    private final EngineParts parts;
-    private final Upkeep upkeep;
-    private final Watchdog watchdog;
-    private CompletableFuture<?> upkeeping = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
-    private long upkeptAtNanos = System.nanoTime();
-    private long askedAtNanos = System.nanoTime() - ASK_NANOS;
-    private long reportedAtNanos = System.nanoTime();
-    private long caughtUpAtNanos = System.nanoTime() - LAG_NANOS;
-    private long targetIndex;
-    private boolean vouched;
-    private volatile boolean tidied;
+    final Raft raft;
+    final Lineage lineage;
+    final Checkpointer checkpointer;
 
-    Run(Setting setting, Holdings holdings, Applier<A> applier, Position floor) {
-        this.setting = setting;
-        this.holdings = holdings;
-        this.applier = applier;
-        parts = new EngineParts(setting.group(), holdings.log(), holdings.checkpoints(),
-                new Download(holdings.checkpoints(), setting.home().leftovers()), setting.neighbours()::checkpointAt,
-                floor, setting.options().electionTimeout(), setting.options().thrifty(), setting.network(),
-                setting.workers(), applier);
-        engine = new JRaftEngine(parts);
-        admissions = new Admissions(setting.group(), engine, holdings, setting.neighbours());
-        reads = new Reads(engine, applier, setting.workers(), true);
-        localReads = new Reads(engine, applier, setting.workers(), false);
-        upkeep = new Upkeep(holdings, engine, applier, setting.options().checkpointLogBytes());
-        watchdog = new Watchdog(setting.options().electionTimeout());
+    private final Site site;
+    private final Loop loop;
+    private final Jobs jobs;
+    private final ReplicaClock clock;
+    private final Consumer<ReplicaStatus> publish;
+    private final Log disk;
+    private final LogWriter writer;
+    private final Applier<A> applier;
+    private final Reads reads;
+    private final CheckpointCopy copy;
+    private final RunStatus status;
+    private final long origin;
+    private @Nullable Leadership leadership;
+    private long now;
+    private long alarmAt = Long.MAX_VALUE;
+    private boolean applyDeferred;
+    private boolean flushDeferred;
+    private boolean caughtUp;
+
+    Run(Site site, Jobs jobs, ReplicaClock clock, ReplicaFiles files, boolean sure, StateMachine<A> machine,
+            Consumer<ReplicaStatus> publish) {
+        this.site = site;
+        this.jobs = jobs;
+        this.clock = clock;
+        this.publish = publish;
+        loop = site.loop();
+        disk = files.log();
+        lineage = disk.state().lineage();
+        origin = clock.advance();
+        RaftLog log = files.toRaftLog(Math.min(CACHE_BYTES, site.options().checkpointLogBytes() / 16));
+        raft = new Raft(new Raft.Settings(site.self(), site.timing(), site.options().thrifty(), loop.random(),
+                site.network()::isDown), disk.state(), log, sure);
+        writer = new LogWriter(site, jobs, raft, disk);
+        applier = new Applier<>(loop, jobs, log, disk, machine, this::deferWork);
+        reads = new Reads(loop);
+        checkpointer = new Checkpointer(site, jobs, log, files, applier, machine);
+        copy = new CheckpointCopy(site, jobs, raft, checkpointer);
+        status = new RunStatus(site.self(), raft, lineage.forcedQuorums());
     }
 
-    /** Does what is due, and returns the replica's status. */
-    ReplicaStatus tend() throws Halt, IOException {
-        Halt halt = applier.halt();
-        if (halt != null) throw halt;
-        Log log = holdings.log();
-        if (!vouched && !parts.isBelowFloor()) {
-            log.vouch(setting.witness());
-            vouched = true;
-        }
-        watchDisk(log);
-        ReplicaStatus status = status();
-        admissions.review();
-        talkToPeers(status);
-        if (upkeeping.isDone() && System.nanoTime() - upkeptAtNanos > UPKEEP_NANOS) {
-            upkeptAtNanos = System.nanoTime();
-            upkeeping = CompletableFuture.runAsync(() -> keepUp(status), setting.workers());
-        }
-        return status;
+    /** Gives the protocol some input, and sees that what follows from it is done in this turn. */
+    void handle(Runnable input) {
+        jobs.guard(() -> {
+            readClock();
+            input.run();
+            noteRole();
+            deferWork();
+        });
     }
 
-    /** Hands leadership to a node, and completes when this replica has stepped down. */
-    CompletableFuture<Void> transferLeadership(int node) {
-        return CompletableFuture.runAsync(() -> {
-            if (!engine.leads()) throw new ConsensusException("this replica does not lead");
-            if (node == holdings.log().self().node()) return;
-            long term = holdings.log().vote().term();
-            if (others().stream().noneMatch(other -> other.node() == node && engine.transferLeadership(other))) {
-                throw new ConsensusException("node " + node + " is not a member, or the members are changing");
+    void tick() {
+        handle(() -> {
+            raft.tick();
+            if (writer.needsSeal(now)) raft.requestWrite();
+            Leader leader = raft.leadership();
+            if (writer.isSlow(now) && leader != null && leader.handOver()) {
+                LOG.warn("Group {} is handing over, since an fsync is slow", site.group());
             }
-            long deadline = System.nanoTime() + 3 * setting.options().electionTimeout().toNanos();
-            while (holdings.log().vote().term() == term) {
-                if (engine.leads() || System.nanoTime() - deadline > 0) {
-                    throw new ConsensusException("node " + node + " did not take over in time");
-                }
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
-            }
-        }, setting.workers());
+            copy.tend(caughtUp);
+            checkpointer.tend(leader == null ? List.of() : leader.offeredCheckpoints());
+        });
     }
 
-    @Override
-    public void close() {
-        applier.fail(new Halt(Remedy.NONE, "the replica has stopped"));
-        admissions.close();
-        engine.close();
-        upkeeping.join();
-        applier.drain();
+    /** The leadership, if it has applied all that came before it and is not handing over. */
+    @Nullable
+    Leadership serving() {
+        readClock();
+        noteRole();
+        boolean serves = !jobs.hasEnded() && leadership != null && leadership.leader.isServing()
+                && applier.applied() >= leadership.leader.firstIndex();
+        return serves ? leadership : null;
     }
 
-    private ReplicaStatus status() {
-        long now = System.nanoTime();
-        long applied = engine.appliedIndex();
-        Configuration members = holdings.checkpoints().configurationWith(holdings.log(), applied);
-        boolean leads = engine.leads();
-        if (targetIndex == 0) targetIndex = engine.leaderCommitIndex();
-        if (leads || (targetIndex > 0 && applied >= targetIndex)) {
-            caughtUpAtNanos = now;
-            targetIndex = Math.max(applied, engine.leaderCommitIndex());
+    boolean append(byte[] entry, A attachment) {
+        Leadership serving = serving();
+        if (serving == null) return false;
+        applier.proposed(serving.leader.propose(entry), attachment);
+        jobs.guard(this::flush);
+        return true;
+    }
+
+    void read(Runnable task, Runnable refused) {
+        Leadership serving = serving();
+        if (serving == null) {
+            refused.run();
+            return;
         }
-        int leader = engine.leader();
-        Member self = holdings.log().self();
-        Phase phase;
-        if (leads) {
-            phase = Phase.LEADING;
-        } else if (!vouched || !holdings.configuration().contains(self)) {
-            phase = Phase.REJOINING;
-        } else if (leader == ReplicaStatus.NO_LEADER || !members.contains(self) || now - caughtUpAtNanos >= LAG_NANOS) {
-            phase = Phase.CATCHING_UP;
-        } else {
-            phase = Phase.FOLLOWING;
-        }
-        String problem = phase != Phase.REJOINING
-                ? null
-                : vouched ? "it is not yet a member" : "it is behind a peer, and may have forgotten entries";
-        return new ReplicaStatus(phase, leader, members.nodes(), applied,
-                (int) (holdings.log().vote().term() / Supervisor.FORCED_TERM_LEAP), problem);
+        reads.add(serving.leader.requestRound(), raft.log().commit(), task, refused);
+        deferWork();
     }
 
-    private void watchDisk(Log log) throws Halt {
-        switch (watchdog.look(log.waitingSerial())) {
-            case WELL -> {
-            }
-            case SLOW -> {
-                List<Member> others = others();
-                if (engine.leads() && !others.isEmpty()) {
-                    Member next = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-                    LOG.warn("Group {} is handing over to node {}, since an fsync is slow", setting.group(),
-                            next.node());
-                    transferLeadership(next.node());
-                }
-            }
-            case HUNG -> throw new Halt(Remedy.REOPEN, "an fsync of its log has hung");
+    void readLocal(Runnable task, Runnable refused) {
+        if (!caughtUp) {
+            refused.run();
+            return;
         }
+        reads.addLocal(task, refused);
+        deferWork();
     }
 
-    /** A replica that no leader talks to may have been removed, and peers keep copies of every replica's serial. */
-    private void talkToPeers(ReplicaStatus status) {
-        long now = System.nanoTime();
-        if (!asking.isDone() || now - askedAtNanos < ASK_NANOS) return;
-        askedAtNanos = now;
-        Neighbours neighbours = setting.neighbours();
-        Log log = holdings.log();
-        neighbours.learn(holdings.configuration());
-        if (status.leader() == ReplicaStatus.NO_LEADER || status.phase() == Phase.REJOINING) {
-            asking = neighbours.join(log.self(), holdings.isFresh()).thenAccept(rebuild -> {
-                if (rebuild) applier.fail(new Halt(Remedy.RENEW, "the group wants it back as a new member"));
-            });
-        } else if (now - reportedAtNanos > REPORT_NANOS) {
-            reportedAtNanos = now;
-            if (status.caughtUp()) neighbours.settle(holdings.configuration());
-            asking = neighbours.compare(log).thenAccept(standings -> {
-                try {
-                    checkSightings(standings, log);
-                } catch (Halt old) {
-                    applier.fail(old);
-                }
+    /** Answers everyone who waits. The run has ended. */
+    void stop() {
+        caughtUp = false;
+        reads.refuseAll();
+        applier.abandonAfter(0);
+        checkpointer.stop();
+        if (leadership != null) leadership.end(false);
+    }
+
+    private void readClock() {
+        now = clock.advance() - origin;
+        raft.advanceTo(now);
+    }
+
+    /** Ends what belonged to a leadership that is over. Entries that it committed are still answered. */
+    private void noteRole() {
+        Leader leader = raft.leadership();
+        Leadership old = leadership;
+        if (leader == (old == null ? null : old.leader)) return;
+        leadership = leader == null ? null : new Leadership(leader, raft.log(), site.self(), now);
+        if (old == null) return;
+        applier.abandonAfter(old.leader.commit());
+        reads.refuseConfirming();
+        old.end(true);
+    }
+
+    private void deferWork() {
+        if (!applyDeferred && hasWorkToApply()) {
+            applyDeferred = true;
+            loop.defer(Loop.Stage.APPLY, () -> jobs.guard(this::apply));
+        }
+        if (!flushDeferred) {
+            flushDeferred = true;
+            loop.defer(Loop.Stage.REPLICATE, () -> {
+                flushDeferred = false;
+                jobs.guard(this::flush);
             });
         }
     }
 
-    /** Halts if a peer has seen a log further on than it is. */
-    static void checkSightings(Map<Integer, Standing> standings, Log log) throws Halt {
-        for (var peer : standings.entrySet()) {
-            if (peer.getValue().sighting() > log.serial()) {
-                throw new Halt(Remedy.REBUILD, "its disk has gone back in time: node " + peer.getKey()
-                        + " saw its log at write " + peer.getValue().sighting() + ", and it ends at " + log.serial());
-            }
-        }
+    private boolean hasWorkToApply() {
+        return applier.hasWork() || reads.hasWork(confirmedRound(), applier.applied());
     }
 
-    private void keepUp(ReplicaStatus status) {
-        try {
-            upkeep.run();
-            if (status.caughtUp() && !tidied) {
-                Disk.deleteTree(setting.home().leftovers());
-                tidied = true;
-            }
-        } catch (IOException | RuntimeException e) {
-            applier.fail(e);
-        }
+    private long confirmedRound() {
+        return leadership == null ? 0 : leadership.leader.confirmedRound();
     }
 
-    private List<Member> others() {
-        Member self = holdings.log().self();
-        return holdings.configuration().members().stream().filter(member -> !member.equals(self)).toList();
+    private void apply() {
+        applyDeferred = false;
+        applier.applySome();
+        reads.serveSome(confirmedRound(), applier.applied());
+        deferWork();
+    }
+
+    private void flush() {
+        readClock();
+        noteRole();
+        if (leadership != null) leadership.review(applier.applied(), now);
+        Ready ready = raft.ready();
+        for (Ready.Send send : ready.messages())
+            site.send(send.to(), lineage, send.message());
+        if (ready.write() != null) writer.write(ready.write(), now, clock.wallMicros(), () -> handle(raft::written));
+        for (Ready.Load load : ready.loads()) {
+            jobs.offload(Loop.Workers.URGENT, () -> disk.read(load.from(), load.to()),
+                    entries -> handle(() -> raft.loaded(load, entries)));
+        }
+        noteRole();
+        setAlarm();
+        if (!applyDeferred && hasWorkToApply()) deferWork();
+        ReplicaStatus current = status.at(applier.applied(), now);
+        caughtUp = current.caughtUp();
+        if (!jobs.hasEnded()) publish.accept(current);
+    }
+
+    /** Ticks come anyway, so only a deadline before the next one needs a timer. */
+    private void setAlarm() {
+        long deadline = raft.deadline();
+        if (deadline >= alarmAt || deadline - now >= site.timing().heartbeat()) return;
+        alarmAt = deadline;
+        loop.schedule(Math.max(0, deadline - now), () -> {
+            if (alarmAt != deadline) return;
+            alarmAt = Long.MAX_VALUE;
+            handle(() -> {});
+        });
     }
 }

@@ -1,6 +1,7 @@
 /**
- * A replica's life around its engine: deciding whether its disk can be trusted, rejoining when it cannot, serving
- * reads, taking checkpoints, and halting. Each replica has a <em>supervisor</em> thread that does these things one after
- * another, and may block. A <em>run</em> lasts from one start of the engine to the next halt.
+ * Drives the protocol on a loop, and joins it to the disk, the network and the state machine. A
+ * {@link org.payledger.consensus.replica.LocalReplica} lasts while its group is open, and goes from one
+ * <em>run</em> to the next: each opens the files, works until it halts, and closes them. Everything here belongs to the
+ * replica's loop, except what says that it blocks, which runs on a worker.
  */
 package org.payledger.consensus.replica;

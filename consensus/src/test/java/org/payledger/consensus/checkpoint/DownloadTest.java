@@ -6,137 +6,84 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Random;
-import java.util.concurrent.CompletableFuture;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.consensus.log.Configuration;
+import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Damaged;
-import org.payledger.consensus.log.Position;
+import org.payledger.simulator.disk.SimulatedDisk;
+import org.payledger.storage.files.Disk;
 
 class DownloadTest {
-    private static final List<String> NAMES = List.of("a", "b/nested", "c", "empty");
-
-    @TempDir
-    Path root;
-
-    /** A peer's checkpoint, which notes what is asked of it and breaks on one file. */
-    private static final class Peer implements Download.Source {
-        final Checkpoints.Pin pin;
-        final List<Integer> sent = new ArrayList<>();
-        final List<Integer> suspected = new ArrayList<>();
-        int unanswered = -1;
-        int garbled = -1;
-
-        Peer(Checkpoints checkpoints) {
-            pin = Objects.requireNonNull(checkpoints.pin());
-        }
-
-        @Override
-        public CompletableFuture<Manifest> manifest() {
-            return CompletableFuture.completedFuture(pin.manifest());
-        }
-
-        @Override
-        public CompletableFuture<byte[]> read(int file, long offset, int length) {
-            try {
-                if (file == unanswered) throw new IOException("no answer");
-                if (offset == 0) sent.add(file);
-                byte[] bytes = pin.read(file, offset, length);
-                if (file == garbled) bytes[0] ^= 1;
-                return CompletableFuture.completedFuture(bytes);
-            } catch (IOException e) {
-                return CompletableFuture.failedFuture(e);
-            }
-        }
-
-        @Override
-        public void suspect(int file) {
-            suspected.add(file);
-        }
-    }
+    private final SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1), () -> false);
+    private final Checkpoints theirs = new Checkpoints(disk.root().resolve("theirs"));
+    private final Checkpoints ours = new Checkpoints(disk.root().resolve("ours"));
+    private final Path leftovers = disk.root().resolve("leftovers");
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anInterruptedCopyGoesOnWhereItStopped(boolean afterRestart) throws IOException {
-        Peer peer = new Peer(filled("peer", 9, 1));
-        Checkpoints own = new Checkpoints(root.resolve("own"));
-        Download first = new Download(own, root.resolve("leftovers"));
-        peer.unanswered = 2;
-        assertThatThrownBy(() -> first.fetch(peer, () -> true)).hasMessageContaining("no answer");
-        peer.unanswered = -1;
-        Download second = afterRestart ? new Download(own, root.resolve("leftovers")) : first;
-        second.commit(second.fetch(peer, () -> true));
-        assertThat(peer.sent).containsExactly(0, 1, 2);
-        Checkpoints reopened = new Checkpoints(root.resolve("own"));
-        assertThat(reopened.latest()).isEqualTo(peer.pin.manifest());
-        reopened.verify();
+        Manifest manifest = save(theirs, 9, "one", "two", "three");
+        Download download = new Download(ours, leftovers);
+        assertThat(download.begin(manifest, Manifest.NONE, 1)).containsExactly(0, 1, 2);
+        assertThat(copy(download, manifest, 0)).isTrue();
+        download.append(List.of(new byte[]{'t'}));
+        if (afterRestart) download = new Download(ours, leftovers);
+        assertThat(download.begin(manifest, Manifest.NONE, 2)).containsExactly(1, 2);
+        assertThat(copy(download, manifest, 1) && copy(download, manifest, 2)).isTrue();
+        download.commit(manifest);
+        disk.losePower();
+        assertThat(ours.latest(_ -> Manifest.NONE)).isEqualTo(manifest);
+        ours.verify(manifest, manifest.files());
     }
 
     @Test
     void aLocalFileIsReusedOnlyIfItsContentsAreRight() throws IOException {
-        Peer peer = new Peer(filled("peer", 9, 1));
-        Checkpoints own = filled("own", 5, 1);
-        Files.write(root.resolve("own/5/files/c"), contents("c", 2));
-        assertThatThrownBy(own::verify).isInstanceOf(Damaged.class).hasMessageContaining("files/c");
-        Download download = new Download(own, root.resolve("leftovers"));
-        download.commit(download.fetch(peer, () -> true));
-        assertThat(peer.sent).containsExactly(2);
-        own.verify();
-        own.sweep();
-        assertThat(root.resolve("own/5")).doesNotExist();
+        Manifest own = save(ours, 4, "one", "owt");
+        assertThat(new Download(ours, leftovers).begin(save(theirs, 9, "one", "two"), own, 1)).containsExactly(1);
     }
 
     @Test
-    void aFileThatArrivesWrongIsReportedAndNotKept() throws IOException {
-        Peer peer = new Peer(filled("peer", 9, 1));
-        peer.garbled = 1;
-        Checkpoints own = new Checkpoints(root.resolve("own"));
-        Download download = new Download(own, root.resolve("leftovers"));
-        assertThatThrownBy(() -> download.fetch(peer, () -> true)).hasMessageContaining("wrong checksum");
-        assertThat(peer.suspected).containsExactly(1);
-        peer.garbled = -1;
-        download.commit(download.fetch(peer, () -> true));
-        own.verify();
+    void aFileThatArrivesWrongIsNotKept() throws IOException {
+        Manifest manifest = save(theirs, 9, "one");
+        Download download = new Download(ours, leftovers);
+        download.begin(manifest, Manifest.NONE, 1);
+        download.append(List.of(new byte[3]));
+        assertThat(download.finish(manifest.files().getFirst())).isFalse();
+        assertThat(download.begin(manifest, Manifest.NONE, 2)).containsExactly(0);
     }
 
     @Test
     void anyFlippedBitInAManifestIsDamage() throws IOException {
-        filled("own", 5, 1);
-        Path manifest = root.resolve("own/5/manifest");
-        byte[] sound = Files.readAllBytes(manifest);
-        for (int bit = 0; bit < 8 * sound.length; bit++) {
+        Path file = theirs.filesOf(save(theirs, 9, "one")).resolveSibling("manifest");
+        byte[] sound = Files.readAllBytes(file);
+        for (int bit = 0; bit < sound.length * Byte.SIZE; bit++) {
             byte[] bytes = sound.clone();
-            bytes[bit / 8] ^= (byte) (1 << bit % 8);
-            Files.write(manifest, bytes);
-            assertThatThrownBy(() -> new Checkpoints(root.resolve("own"))).isInstanceOf(Damaged.class);
+            bytes[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            Files.write(file, bytes);
+            assertThatThrownBy(() -> theirs.latest(_ -> Manifest.NONE)).isInstanceOf(Damaged.class);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "/etc/x", "../x", "a/../../x", "a//b", "."})
+    @ValueSource(strings = {"../log", "/etc/passwd", "a//b", "", "a/./b"})
     void aPeerCannotNameAFileOutsideTheCheckpoint(String name) {
-        assertThatThrownBy(() -> new StoredFile(name, 0, 0)).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> new StoredFile(name, 1, 1)).isInstanceOf(IllegalArgumentException.class);
     }
 
-    private Checkpoints filled(String directory, long index, int seed) throws IOException {
-        Checkpoints checkpoints = new Checkpoints(root.resolve(directory));
-        Path draft = checkpoints.beginDraft();
-        Files.createDirectory(draft.resolve("b"));
-        for (String name : NAMES)
-            Files.write(draft.resolve(name), contents(name, seed));
-        checkpoints.commitDraft(new Position(1, index), Configuration.NONE);
-        return checkpoints;
+    private boolean copy(Download download, Manifest manifest, int number) throws IOException {
+        StoredFile file = manifest.files().get(number);
+        download.append(List.of(theirs.read(manifest, file, 0, (int) file.bytes())));
+        return download.finish(file);
     }
 
-    private static byte[] contents(String name, int seed) {
-        byte[] bytes = new byte[name.equals("empty") ? 0 : Download.CHUNK_BYTES + 1000];
-        new Random(name.hashCode() + seed).nextBytes(bytes);
-        return bytes;
+    private static Manifest save(Checkpoints checkpoints, long index, String... contents) throws IOException {
+        Path draft = checkpoints.beginDraft(index);
+        for (int i = 0; i < contents.length; i++)
+            Disk.sync(Files.writeString(draft.resolve("file-" + i), contents[i]));
+        return checkpoints.commitDraft(draft, new Position(1, index, 1), Membership.of(List.of(1)), Manifest.NONE);
     }
 }

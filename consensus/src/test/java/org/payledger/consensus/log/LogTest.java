@@ -4,53 +4,52 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.HardState;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
+import org.payledger.consensus.migration.EarlierFiles;
+import org.payledger.simulator.disk.Crash;
+import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.storage.files.Disk;
 
 class LogTest {
-    private static final Member SELF = new Member(1, 0);
     private static final int SEGMENT_BYTES = 4 * Batch.PAGE_BYTES;
-    private static final Device UNSYNCED = (file, bytes, offset) -> file.write(bytes, offset);
+    private static final HardState FIRST = new HardState(Lineage.FIRST, 0, HardState.NO_BALLOT, false);
 
-    @TempDir
-    Path root;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final SimulatedDisk disk = new SimulatedDisk(random.split(), () -> false);
+    private final Path directory = disk.root().resolve("log");
 
     @Test
-    void agreesWithAListThroughRandomChangesAndRestarts() throws IOException {
-        Random random = new Random(1);
-        Log log = created();
+    void agreesWithAListThroughRandomChangesAndPowerLosses() throws IOException {
+        Log log = created(1);
         List<Entry> model = new ArrayList<>();
-        Vote vote = Vote.NONE;
+        HardState state = FIRST;
         long next = 1;
         for (int step = 0; step < 600; step++) {
             switch (random.nextInt(20)) {
-                case 0 -> {
-                    log.close();
-                    log = open(UNSYNCED);
+                case 0, 1 -> {
+                    disk.losePower();
+                    log = open();
                 }
-                case 1, 2 -> {
-                    vote = new Vote(step, random.nextBoolean() ? SELF : null);
-                    log.vote(vote);
+                case 2, 3 -> {
+                    state = new HardState(Lineage.FIRST, step, random.nextInt(2), random.nextBoolean());
+                    log.write(state, 0, List.of());
                 }
-                case 3, 4 -> {
-                    for (int cut = random.nextInt(6); cut > 0 && !model.isEmpty(); cut--)
-                        next = model.removeLast().index();
-                    log.cutAfter(next - 1);
-                }
-                case 5, 6 -> {
+                case 4, 5, 6 -> {
                     long kept = next - random.nextInt(12);
                     model.removeIf(entry -> entry.index() < kept);
-                    log.dropBefore(kept);
-                    if (step % 2 == 0) log.prepare();
+                    log.tidy(kept);
                 }
                 case 7 -> {
                     model.clear();
@@ -58,168 +57,149 @@ class LogTest {
                     log.reset(next);
                 }
                 default -> {
+                    for (int cut = random.nextInt(-20, 6); cut > 0 && !model.isEmpty(); cut--)
+                        next = model.removeLast().index();
                     List<Entry> entries = new ArrayList<>();
                     for (int count = random.nextInt(1, 4); count > 0; count--)
-                        entries.add(entry(step + 1, next++, random));
-                    log.append(entries);
+                        entries.add(entry(next++, random.nextInt(6000)));
+                    log.write(state, 0, entries);
                     model.addAll(entries);
                 }
             }
-            assertThat(log.vote()).isEqualTo(vote);
-            assertThat(log.lastIndex()).isEqualTo(next - 1);
-            for (Entry entry : model)
-                assertThat(log.read(entry.index())).as("step %d", step).isEqualTo(entry);
+            assertThat(log.state()).isEqualTo(state);
+            assertHolds(log, model);
+            assertThat(log.at(next)).isNull();
         }
-        log.close();
-        assertThat(Disk.list(directory())).hasSizeLessThan(30);
+        assertThat(Disk.list(directory)).hasSizeLessThan(30);
     }
 
     @Test
-    void dropsATornLastBatchHoweverItWasTorn() throws IOException {
-        Random random = new Random(2);
-        created().close();
-        long acknowledged = 0;
-        for (int trial = 0; trial < 40; trial++) {
-            boolean[] tearing = {false};
-            Device device = (file, bytes, offset) -> {
-                if (!tearing[0]) {
-                    file.write(bytes, offset);
-                    return;
+    void keepsEveryWriteThatReturnedWhereverThePowerFails() throws IOException {
+        created(1);
+        List<Entry> acknowledged = new ArrayList<>();
+        for (int trial = 0; trial < 300; trial++) {
+            disk.remount();
+            disk.crashAfter(random.nextInt(25), disk::losePower);
+            assertThatThrownBy(() -> {
+                Log log = open();
+                assertHolds(log, acknowledged);
+                while (true) {
+                    long next = acknowledged.isEmpty() ? 1 : acknowledged.getLast().index() + 1;
+                    List<Entry> entries = List.of(entry(next, 3000), entry(next + 1, random.nextInt(4000)));
+                    log.write(FIRST, 0, entries);
+                    acknowledged.addAll(entries);
+                    acknowledged.removeIf(entry -> entry.index() < next - 8);
+                    log.tidy(next - 8);
                 }
-                // Power fails with any of the batch's sectors written, save one.
-                int lost = random.nextInt(12);
-                for (int sector = 0; sector < bytes.limit() / 512; sector++) {
-                    if (sector != lost && random.nextInt(4) > 0)
-                        file.write(bytes.slice(sector * 512, 512), offset + sector * 512L);
-                }
-                throw new PowerLoss();
-            };
-            try (Log log = open(device)) {
-                assertThat(log.lastIndex()).isEqualTo(acknowledged);
-                for (int count = random.nextInt(4); count > 0; count--)
-                    log.append(List.of(data(1, ++acknowledged, 100, random)));
-                log.seal();
-                tearing[0] = true;
-                List<Entry> torn = List.of(data(1, acknowledged + 1, 3000, random),
-                        data(1, acknowledged + 2, 4000, random));
-                assertThatThrownBy(() -> log.append(torn)).isInstanceOf(PowerLoss.class);
-            }
+            }).isInstanceOf(Crash.class);
         }
+    }
+
+    @Test
+    void aBatchWhoseFsyncFailedLeavesNoHoleWhenThePowerFailsLater() throws IOException {
+        Log first = created(1);
+        first.write(FIRST, 0, List.of(entry(1, 100)));
+        AtomicInteger operations = new AtomicInteger();
+        disk.failWrites(_ -> operations.incrementAndGet() == 2);
+        assertThatThrownBy(() -> first.write(FIRST, 0, List.of(entry(2, 100)))).hasMessageContaining("cannot write");
+        open().write(FIRST, 0, List.of(entry(3, 100)));
+        disk.losePower();
+        assertThat(open().read(1, 3)).hasSize(3);
     }
 
     @Test
     void noCorruptionChangesOrDropsAnEntryUnnoticed() throws IOException {
-        Random random = new Random(3);
-        List<Entry> entries = LongStream.rangeClosed(1, 12).mapToObj(index -> entry(2, index, random)).toList();
-        Vote vote = new Vote(2, SELF);
-        try (Log log = created()) {
-            for (Entry entry : entries)
-                log.append(List.of(entry));
-            log.vote(vote);
-        }
+        List<Entry> entries = LongStream.rangeClosed(1, 12).mapToObj(index -> entry(index, random.nextInt(6000)))
+                .toList();
+        HardState voted = new HardState(Lineage.FIRST, 2, 5, false);
+        Log written = created(1);
+        for (Entry entry : entries)
+            written.write(FIRST, 0, List.of(entry));
+        written.write(voted, 12, List.of());
+        written.write(voted, 12, List.of());
+        SimulatedDisk.Snapshot before = disk.snapshot();
         int noticed = 0;
         for (int trial = 0; trial < 600; trial++) {
-            List<Path> files = Disk.list(directory());
+            disk.restore(before);
+            List<Path> files = Disk.list(directory);
             Path victim = files.get(random.nextInt(files.size()));
-            byte[] sound = Files.readAllBytes(victim);
-            byte[] bytes = sound.clone();
+            byte[] bytes = Files.readAllBytes(victim);
             int at = random.nextInt(bytes.length / Batch.PAGE_BYTES) * Batch.PAGE_BYTES;
             switch (trial % 3) {
-                case 0 -> bytes[at + random
-                        .nextInt(random.nextBoolean() ? 64 : Batch.PAGE_BYTES)] ^= (byte) (1 << random.nextInt(8));
+                case 0 -> bytes[at + random.nextInt(random.nextBoolean() ? 64 : Batch.PAGE_BYTES)] ^= 4;
                 case 1 -> Arrays.fill(bytes, at, at + 512, (byte) random.nextInt(2));
-                default -> System.arraycopy(sound, 0, bytes, at, Batch.PAGE_BYTES);
+                default -> System.arraycopy(bytes, 0, bytes, at, Batch.PAGE_BYTES);
             }
             Files.write(victim, bytes);
-            try (Log log = open(UNSYNCED)) {
-                assertThat(log.vote()).as("trial %d", trial).isEqualTo(vote);
-                for (Entry entry : entries)
-                    assertThat(log.read(entry.index())).as("trial %d", trial).isEqualTo(entry);
+            try (Log log = open()) {
+                assertThat(log.state()).as("trial %d", trial).isEqualTo(voted);
+                assertThat(log.commit()).isEqualTo(12);
+                assertHolds(log, entries);
             } catch (Damaged _) {
                 noticed++;
             }
-            Files.write(victim, sound);
         }
         assertThat(noticed).isGreaterThan(300);
     }
 
     @Test
     void noticesAMissingSegmentAndDamageThatComesAfterOpening() throws IOException {
-        Random random = new Random(4);
-        try (Log log = created()) {
-            for (long index = 1; index <= 12; index++)
-                log.append(List.of(data(1, index, 1000, random)));
-            Path second = Disk.list(directory()).get(1);
-            Files.write(second, new byte[SEGMENT_BYTES]);
-            assertThatThrownBy(() -> log.read(1)).isInstanceOf(Damaged.class).hasMessageContaining("entry 1");
-            Files.delete(second);
-        }
-        assertThatThrownBy(() -> open(UNSYNCED)).isInstanceOf(Damaged.class).hasMessageContaining("follows batch");
+        Log log = created(1);
+        for (long index = 1; index <= 12; index++)
+            log.write(FIRST, 0, List.of(entry(index, 1000)));
+        Path middle = Disk.list(directory).get(2);
+        Files.write(middle, new byte[SEGMENT_BYTES]);
+        assertThatThrownBy(() -> log.read(1, 12)).isInstanceOf(Damaged.class).hasMessageContaining("checksum");
+        Files.delete(middle);
+        assertThatThrownBy(this::open).isInstanceOf(Damaged.class).hasMessageContaining("follows batch");
     }
 
     @Test
-    void aWitnessSpeaksOnlyForItsOwnLog() throws IOException {
-        Path witness = root.resolve("witness");
-        try (Log log = created()) {
-            assertThat(log.witnessed(witness)).isEmpty();
-            log.vouch(witness);
-            log.vote(new Vote(3, null));
-            assertThat(log.witnessed(witness)).hasValue(log.serial());
-        }
-        Disk.deleteTree(directory());
-        try (Log log = created()) {
-            assertThat(log.witnessed(witness)).isEmpty();
-        }
+    void aWitnessSpeaksOnlyForItsOwnLogInOneBootAndForSeconds() throws IOException {
+        Path file = disk.root().resolve("witness");
+        Log log = created(1);
+        new Witness(file, "boot").vouch(log, 0, 0);
+        assertThat(new Witness(file, "boot").judge(log, Witness.MAX_AGE_MICROS)).isEqualTo(Witness.Finding.CURRENT);
+        assertThat(new Witness(file, "boot").judge(log, Witness.MAX_AGE_MICROS + 1)).isEqualTo(Witness.Finding.NOTHING);
+        assertThat(new Witness(file, "another").judge(log, 0)).isEqualTo(Witness.Finding.NOTHING);
+        Disk.deleteTree(directory);
+        assertThat(new Witness(file, "boot").judge(created(2), 0)).isEqualTo(Witness.Finding.NOTHING);
     }
 
     @Test
     void noWriteGrowsAFileOnceTheNextHasBeenPrepared() throws IOException {
-        Random random = new Random(4);
-        created().close();
-        List<Long> grewAt = new ArrayList<>();
+        Log log = created(1);
         List<Entry> written = new ArrayList<>();
-        try (Log log = open((file, bytes, offset) -> {
-            if (offset + bytes.remaining() > file.size()) grewAt.add((long) written.size());
-            file.write(bytes, offset);
-        })) {
-            for (long index = 1; index <= 40; index++) {
-                Entry entry = data(1, index, random.nextInt(3000), random);
-                log.append(List.of(entry));
-                written.add(entry);
-                log.prepare();
-            }
+        for (long index = 1; index <= 40; index++) {
+            written.add(entry(index, random.nextInt(3000)));
+            disk.setFull(index > 4);
+            log.write(FIRST, 0, List.of(written.getLast()));
+            disk.setFull(false);
+            log.tidy(0);
         }
-        assertThat(grewAt).allMatch(count -> count < 4);
-        try (Log log = open(UNSYNCED)) {
-            for (Entry entry : written)
-                assertThat(log.read(entry.index())).isEqualTo(entry);
+        assertHolds(open(), written);
+    }
+
+    private static void assertHolds(Log log, List<Entry> entries) throws IOException {
+        for (Entry entry : entries) {
+            Entry found = log.read(entry.index(), entry.index()).getFirst();
+            assertThat(found.position()).isEqualTo(entry.position());
+            assertThat(Arrays.equals(found.data(), entry.data())).as("the data of %s", entry.position()).isTrue();
         }
     }
 
-    private static final class PowerLoss extends RuntimeException {}
-
-    private static Entry entry(long term, long index, Random random) {
-        return random.nextInt(8) == 0
-                ? new Entry.Members(term, index, Configuration.of(List.of(SELF)))
-                : data(term, index, random.nextInt(6000), random);
-    }
-
-    private static Entry data(long term, long index, int length, Random random) {
+    private Entry entry(long index, int length) {
         byte[] bytes = new byte[length];
         random.nextBytes(bytes);
-        return new Entry.Data(term, index, ByteBuffer.wrap(bytes));
+        return new Entry(new Position(1, index, random.nextLong()), Entry.Kind.DATA, bytes);
     }
 
-    private Path directory() {
-        return root.resolve("log");
+    private Log created(long id) throws IOException {
+        Log.create(directory, new Change.Start(id, 1, FIRST, 1), List.of());
+        return open();
     }
 
-    private Log created() throws IOException {
-        Log.create(directory(), SELF, 1, List.of());
-        return open(UNSYNCED);
-    }
-
-    private Log open(Device device) throws IOException {
-        return Log.open(directory(), device, SEGMENT_BYTES);
+    private Log open() throws IOException {
+        return Log.open(directory, SEGMENT_BYTES, new EarlierFiles());
     }
 }

@@ -136,7 +136,7 @@ public final class Caretaker implements AutoCloseable {
             LOG.info("Deleting this node's replica of shard {}, which has moved", shard);
             Tended gone = tended.remove(shard);
             if (gone != null) gone.chore().close();
-            hosts.delete(shard);
+            hosts.delete(shard).join();
         }
     }
 }

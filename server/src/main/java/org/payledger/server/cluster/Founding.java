@@ -51,7 +51,7 @@ final class Founding {
             // An emptied disk brings back an old map, in which a shard that now holds money may be new.
             ClusterMap latest = node.register().latest().join();
             for (int shard : toFound(latest)) {
-                hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard));
+                hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard)).join();
                 open.accept(shard);
             }
         }

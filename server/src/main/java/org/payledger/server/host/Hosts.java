@@ -3,12 +3,11 @@ package org.payledger.server.host;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,26 +15,28 @@ import org.payledger.consensus.Consensus;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.runtime.Loop;
+import org.payledger.runtime.Loops;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 
-/** The replicas that are open on this node. Any thread may look; one at a time opens and deletes them. */
-public final class Hosts implements AutoCloseable {
+/** The replicas that are open on this node. Any thread may look; one at a time opens and deletes them. Nothing blocks. */
+public final class Hosts {
     private static final String METRICS = "payledger.replica.";
 
     private final NodeDirectory directory;
     private final Consensus consensus;
     private final Storage storage;
     private final ShardHost.Clock clock;
-    private final Supplier<Duration> gather;
+    private final Loops loops;
     private final MeterRegistry registry;
-    private final Map<Integer, ShardHost> open = new ConcurrentHashMap<>();
+    private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
 
     /** Takes over the consensus and storage, and closes them in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
-            Supplier<Duration> gather, MeterRegistry registry) {
-        this.gather = gather;
+            Loops loops, MeterRegistry registry) {
+        this.loops = loops;
         this.directory = directory;
         this.consensus = consensus;
         this.storage = storage;
@@ -52,8 +53,8 @@ public final class Hosts implements AutoCloseable {
     }
 
     /** See {@link Consensus#found(int, List, boolean)}. */
-    public void found(int shard, List<Integer> founders, boolean firstTime) throws IOException {
-        consensus.found(shard, founders, firstTime);
+    public CompletableFuture<Void> found(int shard, List<Integer> founders, boolean firstTime) {
+        return consensus.found(shard, founders, firstTime);
     }
 
     /** Starts a replica from whatever is on disk. */
@@ -61,7 +62,7 @@ public final class Hosts implements AutoCloseable {
         var state = new ShardState(storage, directory.store(shard), store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
-        var host = new ShardHost(shard, state, clock, gather, entries,
+        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, entries,
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);
@@ -74,22 +75,28 @@ public final class Hosts implements AutoCloseable {
     }
 
     /** Closes a replica if it is open, and deletes its files. */
-    public void delete(int shard) throws IOException {
+    public CompletableFuture<Void> delete(int shard) {
         ShardHost host = open.remove(shard);
-        if (host != null) host.close();
+        CompletableFuture<?> closed = host == null ? CompletableFuture.completedFuture(null) : host.close();
         registry.getMeters().stream()
                 .filter(meter -> meter.getId().getName().startsWith(METRICS)
                         && ("" + shard).equals(meter.getId().getTag("shard")))
                 .forEach(registry::remove);
-        consensus.delete(shard);
-        Disk.deleteTree(directory.store(shard));
+        return closed.thenCompose(_ -> consensus.delete(shard))
+                .thenCompose(_ -> loops.ofShard(shard).offload(Loop.Workers.BACKGROUND, () -> {
+                    Disk.deleteTree(directory.store(shard));
+                    return null;
+                }));
     }
 
-    @Override
-    public void close() {
-        open.values().forEach(ShardHost::close);
-        consensus.close();
-        storage.close();
+    /** Closes every replica. The loops must run until it completes. */
+    public CompletableFuture<Void> close() {
+        return CompletableFuture
+                .allOf(open.values().stream().map(ShardHost::close).toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> consensus.close()).thenCompose(_ -> loops.first().offload(Loop.Workers.URGENT, () -> {
+                    storage.close();
+                    return null;
+                }));
     }
 
     private void gauge(ShardHost host, String name, String description, ToDoubleFunction<ShardHost> value) {

@@ -1,31 +1,24 @@
 package org.payledger.server.host;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.payledger.server.host.Caller.Refusal;
 
 /**
- * The frames that wait for a leader's log. A frame that finds the log idle is proposed at once. Those that arrive while
- * an entry is on its way to a majority share the next one. An entry costs much the same whatever it holds, so a busy
- * log also rests between entries, the longer the more they hold.
- * Thread-safe.
+ * The frames that wait for a leader's log. There is one rule for batching: at the end of a turn, all of them become one
+ * entry, unless the last one is still on its way to a majority. So what arrives during a write or a round shares the
+ * next. It belongs to the replica's loop.
  */
 final class Proposals {
     /** The log. If it takes an entry, {@link #settled} must be called once that is committed or abandoned. */
     @FunctionalInterface
     interface Log {
         boolean propose(List<Frame> frames, List<Caller> callers);
-    }
-
-    /** Runs a task later, on any thread. */
-    @FunctionalInterface
-    interface Alarm {
-        void after(long delayNanos, Runnable task);
     }
 
     /** An entry takes frames until it has this size. It bounds how long a read waits behind one entry. */
@@ -38,110 +31,84 @@ final class Proposals {
     /** By then the gateway has given up on the frame. */
     static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** An entry with fewer frames shows that the log is not busy, and no rest follows it. */
-    static final int BUSY_FRAMES = 3;
-    /** Each this many bytes of an entry lengthen the rest after it by the gathering time. */
-    private static final double REST_BYTES = 8 << 10;
-
     private record Waiting(Frame frame, Caller caller, long sinceNanos) {}
 
     private final Log log;
     private final LongSupplier nanos;
-    private final Alarm alarm;
-    private final Supplier<Duration> gather;
+    private final Executor endOfTurn;
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
-    private int waitingBytes;
+    private final AtomicInteger waitingBytes = new AtomicInteger();
     private int inFlight;
-    private long restUntilNanos;
-    private boolean alarmSet;
+    private boolean deferred;
 
-    Proposals(Log log, LongSupplier nanos, Alarm alarm, Supplier<Duration> gather) {
-        this.alarm = alarm;
-        this.gather = gather;
-        restUntilNanos = nanos.getAsLong();
+    Proposals(Log log, LongSupplier nanos, Executor endOfTurn) {
         this.log = log;
         this.nanos = nanos;
+        this.endOfTurn = endOfTurn;
     }
 
     /** Queues a frame. Those that start new work go last, and are refused first. */
     void offer(Frame frame, boolean starts, Caller caller) {
-        if (admit(new Waiting(frame, caller, nanos.getAsLong()), starts)) proposeDue();
-        else
+        long now = nanos.getAsLong();
+        int bytes = waitingBytes();
+        Waiting oldest = starting.isEmpty() ? finishing.peek() : starting.peek();
+        boolean backlog = oldest != null && bytes > ENTRY_BYTES
+                && (now - oldest.sinceNanos() > BACKLOG_NANOS || bytes > MAX_WAITING_BYTES / 2);
+        if ((starts && backlog) || bytes + frame.size() > MAX_WAITING_BYTES) {
             caller.refuse(Refusal.OVERLOADED);
+            return;
+        }
+        (starts ? starting : finishing).add(new Waiting(frame, caller, now));
+        waitingBytes.addAndGet(frame.size());
+        deferIfDue();
     }
 
     void settled() {
-        release();
-        proposeDue();
+        inFlight--;
+        deferIfDue();
     }
 
-    synchronized int waitingBytes() {
-        return waitingBytes;
+    /** Any thread may ask. */
+    int waitingBytes() {
+        return waitingBytes.get();
     }
 
-    private synchronized boolean admit(Waiting next, boolean starts) {
-        Waiting oldest = starting.isEmpty() ? finishing.peek() : starting.peek();
-        boolean backlog = oldest != null && waitingBytes > ENTRY_BYTES
-                && (next.sinceNanos() - oldest.sinceNanos() > BACKLOG_NANOS || waitingBytes > MAX_WAITING_BYTES / 2);
-        if ((starts && backlog) || waitingBytes + next.frame().size() > MAX_WAITING_BYTES) return false;
-        (starts ? starting : finishing).add(next);
-        waitingBytes += next.frame().size();
-        return true;
+    private boolean isDue() {
+        return !(finishing.isEmpty() && starting.isEmpty())
+                && inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1);
     }
 
-    private void proposeDue() {
-        for (List<Waiting> due = takeDue(); !due.isEmpty(); due = takeDue()) {
-            List<Frame> frames = new ArrayList<>(due.size());
-            List<Caller> callers = new ArrayList<>(due.size());
-            long now = nanos.getAsLong();
-            for (Waiting waiting : due) {
-                if (now - waiting.sinceNanos() > STALE_NANOS) {
-                    waiting.caller().refuse(Refusal.OVERLOADED);
-                } else {
-                    frames.add(waiting.frame());
-                    callers.add(waiting.caller());
-                }
-            }
-            if (frames.isEmpty() || !log.propose(frames, callers)) {
-                release();
-                callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
-            }
-        }
+    private void deferIfDue() {
+        if (deferred || !isDue()) return;
+        deferred = true;
+        endOfTurn.execute(() -> {
+            deferred = false;
+            if (isDue()) proposeEntry();
+            deferIfDue();
+        });
     }
 
-    /** Takes the frames of the next entry, and counts it as in flight, if one is due. */
-    private synchronized List<Waiting> takeDue() {
-        if (inFlight >= (waitingBytes >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1)) return List.of();
+    private void proposeEntry() {
+        List<Frame> frames = new ArrayList<>();
+        List<Caller> callers = new ArrayList<>();
         long now = nanos.getAsLong();
-        if (waitingBytes > 0 && waitingBytes < ENTRY_BYTES && restUntilNanos - now > 0) {
-            if (!alarmSet) alarm.after(restUntilNanos - now, this::wake);
-            alarmSet = true;
-            return List.of();
-        }
-        List<Waiting> due = new ArrayList<>();
-        int size = 0;
-        while (size < ENTRY_BYTES) {
+        for (int size = 0; size < ENTRY_BYTES;) {
             Waiting next = finishing.isEmpty() ? starting.poll() : finishing.poll();
             if (next == null) break;
-            due.add(next);
-            size += next.frame().size();
-            waitingBytes -= next.frame().size();
+            waitingBytes.addAndGet(-next.frame().size());
+            if (now - next.sinceNanos() > STALE_NANOS) {
+                next.caller().refuse(Refusal.OVERLOADED);
+            } else {
+                frames.add(next.frame());
+                callers.add(next.caller());
+                size += next.frame().size();
+            }
         }
-        if (!due.isEmpty()) inFlight++;
-        if (due.size() >= BUSY_FRAMES)
-            restUntilNanos = now + (long) (gather.get().toNanos() * Math.min(2, 0.5 + size / REST_BYTES));
-        return due;
-    }
-
-    private void wake() {
-        synchronized (this) {
-            alarmSet = false;
+        inFlight++;
+        if (frames.isEmpty() || !log.propose(frames, callers)) {
+            inFlight--;
+            callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
         }
-        proposeDue();
-    }
-
-    private synchronized void release() {
-        inFlight--;
     }
 }

@@ -4,19 +4,15 @@ import io.micrometer.core.instrument.DistributionSummary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -26,6 +22,7 @@ import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.runtime.Loop;
 import org.payledger.server.host.Caller.Refusal;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
@@ -33,7 +30,7 @@ import org.payledger.storage.StoreUsage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's replica of one shard. Any thread may call it, and nothing but {@link #close} blocks. */
+/** This node's replica of one shard. It runs on one loop. Any thread may call it, and nothing blocks. */
 public final class ShardHost {
     /** The largest frame. It fits in a log entry with whatever was gathered before it. */
     public static final int MAX_FRAME_BYTES = Replica.MAX_ENTRY_BYTES - 8 * Proposals.ENTRY_BYTES;
@@ -47,26 +44,31 @@ public final class ShardHost {
     }
 
     private final int number;
+    private final Loop loop;
     private final ShardState state;
     private final Clock clock;
-    private final Timekeeper timekeeper = new Timekeeper(System::nanoTime);
+    private final Timekeeper timekeeper;
     private final DistributionSummary entryBytes;
     private final Proposals proposals;
-    private final AtomicInteger waitingReadBytes = new AtomicInteger();
-    private final Set<Consumer<Boolean>> awaitingLeadership = ConcurrentHashMap.newKeySet();
+    private final List<CompletableFuture<Boolean>> awaitingLeadership = new ArrayList<>();
     private final Replica<List<Caller>> replica;
+    private final AtomicInteger waitingReadBytes = new AtomicInteger();
 
-    ShardHost(int number, ShardState state, Clock clock, Supplier<Duration> gather, DistributionSummary entryBytes,
+    ShardHost(int number, Loop loop, ShardState state, Clock clock, DistributionSummary entryBytes,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
+        this.loop = loop;
         this.state = state;
         this.clock = clock;
         this.entryBytes = entryBytes;
-        proposals = new Proposals(this::propose, System::nanoTime,
-                (nanos, task) -> CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
-                        .execute(task),
-                gather);
+        timekeeper = new Timekeeper(loop::nanoTime, () -> loop.random().nextLong());
+        proposals = new Proposals(this::propose, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
         replica = opener.apply(new Machine());
+    }
+
+    /** The loop that owns this replica. A frame that is submitted on it changes no thread. */
+    public Loop loop() {
+        return loop;
     }
 
     public int number() {
@@ -83,6 +85,10 @@ public final class ShardHost {
 
     /** Handles a frame as {@link Access} says. */
     public void submit(Access access, Frame frame, Caller caller) {
+        if (!loop.isCurrent()) {
+            loop.execute(() -> submit(access, frame, caller));
+            return;
+        }
         ShardState.Open open = state.ifOpen();
         if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
         else if (access == Access.READ) read(frame.calls(), caller);
@@ -94,11 +100,16 @@ public final class ShardHost {
     /** Completes with true as soon as this replica leads, or with false after the wait. */
     public CompletableFuture<Boolean> whenLeading(long waitMillis) {
         var leading = new CompletableFuture<Boolean>();
-        Consumer<Boolean> tell = leading::complete;
-        awaitingLeadership.add(tell);
-        leading.whenComplete((_, _) -> awaitingLeadership.remove(tell));
-        announce(replica.status());
-        return leading.completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS);
+        loop.enter(() -> {
+            awaitingLeadership.add(leading);
+            announce(replica.status());
+            if (leading.isDone()) return;
+            loop.schedule(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> {
+                leading.complete(false);
+                awaitingLeadership.removeIf(CompletableFuture::isDone);
+            });
+        });
+        return leading;
     }
 
     /**
@@ -132,9 +143,11 @@ public final class ShardHost {
         return proposals.waitingBytes() + waitingReadBytes.get();
     }
 
-    void close() {
-        replica.close();
-        state.close();
+    CompletableFuture<?> close() {
+        return replica.close().thenCompose(_ -> loop.offload(Loop.Workers.URGENT, () -> {
+            state.close();
+            return true;
+        }));
     }
 
     private void read(byte[] frame, Caller caller) {
@@ -169,23 +182,21 @@ public final class ShardHost {
     }
 
     private void announce(ReplicaStatus status) {
-        if (status.phase() == Phase.LEADING && clock.microsFor(number, status.members()).isPresent()) {
-            awaitingLeadership.forEach(tell -> tell.accept(true));
-        }
+        if (status.phase() != Phase.LEADING || clock.microsFor(number, status.members()).isEmpty()) return;
+        List<CompletableFuture<Boolean>> waiting = List.copyOf(awaitingLeadership);
+        awaitingLeadership.clear();
+        waiting.forEach(leading -> leading.complete(true));
     }
 
     private final class Machine implements StateMachine<List<Caller>> {
-        private long appliedIndex;
-
         @Override
-        public void restore(@Nullable Path checkpoint) throws IOException {
+        public long restore(@Nullable Path checkpoint) throws IOException {
             state.restore(checkpoint);
-            appliedIndex = state.get().store().checkpointIndex();
+            return state.get().store().checkpointIndex();
         }
 
         @Override
         public void apply(long index, ByteBuffer entry, @Nullable List<Caller> callers) {
-            // The next entry travels to the followers while this one is applied.
             if (callers != null) proposals.settled();
             int answered = 0;
             try {
@@ -197,7 +208,6 @@ public final class ShardHost {
                     if (callers != null) callers.get(answered++).reply(reply);
                 }
                 shard.end();
-                appliedIndex = index;
             } finally {
                 while (callers != null && answered < callers.size())
                     callers.get(answered++).refuse(Refusal.NOT_LEADER);
@@ -205,8 +215,8 @@ public final class ShardHost {
         }
 
         @Override
-        public CompletableFuture<?> checkpoint(Path directory) {
-            return state.get().store().checkpoint(appliedIndex, directory);
+        public CompletableFuture<?> checkpoint(long index, Path directory) {
+            return state.get().store().checkpoint(index, directory);
         }
 
         @Override

@@ -75,6 +75,7 @@ public final class Node implements AutoCloseable {
     private static final long FIND_LEADER_MILLIS = 1_000;
     private static final long CATCH_UP_MILLIS = 10_000;
     private static final long HAND_OVER_MILLIS = 1_500;
+    private static final long CLOSE_MILLIS = 30_000;
     private static final long LAST_CHECKPOINT_MILLIS = 10_000;
 
     /** What has been started, the latest first, which is the order in which it stops. */
@@ -116,10 +117,12 @@ public final class Node implements AutoCloseable {
         sockets.listen(config.peerListen().resolve(), network);
         clock = new MedianClock(config.node(), Node::wallMicros, System::nanoTime);
         var consensus = Consensus.start(new ConsensusOptions(directory.consensus(), directory.witness(config),
-                tuning.electionTimeout(), tuning.checkpointLogBytes(), tuning.thrifty()), network);
-        hosts = keep(new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
+                tuning.electionTimeout(), tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(),
+                ThisMachine.startedAtNanos()), network, loops.loops());
+        hosts = new Hosts(directory, consensus, Storage.create(tuning.storeMemoryBytes()),
                 (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                () -> Duration.ZERO, registry));
+                loops.loops(), registry);
+        started.push(() -> await(hosts.close(), CLOSE_MILLIS));
         Loop first = loops.loops().first();
         routing = new Routing(network, loops.loops(), hosts::get, chart);
         var background = new BackgroundGateway(gatewayOn(first), first);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,32 +20,20 @@ class ProposalsTest {
 
     private final List<List<Integer>> entries = new ArrayList<>();
     private final Map<Integer, Refusal> refusals = new TreeMap<>();
-    private final TreeMap<Long, Runnable> alarms = new TreeMap<>();
+    private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
     private boolean leading = true;
     private long nanos;
     private final Proposals proposals = new Proposals(
             (frames, _) -> leading && entries.add(frames.stream().map(frame -> (int) frame.id()).toList()),
-            () -> nanos, (delayNanos, task) -> alarms.put(nanos + delayNanos, task), () -> Duration.ofMillis(2));
+            () -> nanos, deferred::add);
 
     @Test
-    void restsAfterABusyEntryUntilItsAlarmUnlessAWholeEntryWaits() {
-        for (int frame = 0; frame <= Proposals.BUSY_FRAMES; frame++)
-            offer(frame, 10, START);
-        proposals.settled();
-        proposals.settled();
-        offer(7, 10, START);
-        offer(8, 10, START);
-        assertThat(entries).hasSize(2);
-        assertThat(alarms).hasSize(1);
-        nanos = alarms.firstKey();
-        alarms.pollFirstEntry().getValue().run();
-        assertThat(entries.getLast()).containsExactly(7, 8);
-
-        for (int frame = 0; frame < Proposals.BUSY_FRAMES; frame++)
-            offer(frame, 10, START);
-        proposals.settled();
-        offer(9, Proposals.ENTRY_BYTES, START);
-        assertThat(entries.getLast()).containsExactly(9);
+    void makesOneEntryOfAllThatArrivesInATurn() {
+        submit(1, 10, START);
+        submit(2, 10, START);
+        assertThat(entries).isEmpty();
+        endTurns();
+        assertThat(entries).containsExactly(List.of(1, 2));
     }
 
     @Test
@@ -54,7 +42,7 @@ class ProposalsTest {
         offer(2, 10, START);
         offer(3, 10, FINISH);
         assertThat(entries).containsExactly(List.of(1));
-        proposals.settled();
+        settle();
         assertThat(entries).containsExactly(List.of(1), List.of(3, 2));
     }
 
@@ -85,7 +73,7 @@ class ProposalsTest {
         offer(2, 10, START);
         nanos += Proposals.STALE_NANOS + 1;
         offer(3, 10, START);
-        proposals.settled();
+        settle();
         assertThat(entries).containsExactly(List.of(1), List.of(3));
         assertThat(refusals).containsOnlyKeys(2);
     }
@@ -95,7 +83,7 @@ class ProposalsTest {
         offer(1, 10, START);
         offer(2, 10, FINISH);
         leading = false;
-        proposals.settled();
+        settle();
         assertThat(refusals).isEqualTo(Map.of(2, Refusal.NOT_LEADER));
         leading = true;
         offer(3, 10, START);
@@ -113,7 +101,22 @@ class ProposalsTest {
         assertThatThrownBy(() -> Batch.decode(ByteBuffer.wrap(entry))).hasMessageContaining("format 9");
     }
 
+    private void settle() {
+        proposals.settled();
+        endTurns();
+    }
+
+    private void endTurns() {
+        while (!deferred.isEmpty())
+            deferred.remove().run();
+    }
+
     private void offer(int name, int size, boolean starts) {
+        submit(name, size, starts);
+        endTurns();
+    }
+
+    private void submit(int name, int size, boolean starts) {
         proposals.offer(new Frame(name, new byte[size]), starts, new Caller() {
             @Override
             public void reply(byte[] replies) {

@@ -11,7 +11,7 @@ class TimekeeperTest {
     @Test
     void vouchesOnlyForShortSteps() {
         AtomicLong nanos = new AtomicLong(-5_000);
-        Timekeeper keeper = new Timekeeper(nanos::get);
+        Timekeeper keeper = new Timekeeper(nanos::get, new AtomicLong()::incrementAndGet);
         Stopwatch first = keeper.read();
         nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
         assertThat(keeper.read()).isEqualTo(new Stopwatch(first.run(), first.micros() + 2_000_000));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
@@ -91,9 +92,11 @@ public final class ClusterCommand {
         List<Integer> held = Maps.load(directory).current().shardsOn(node);
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
         for (int shard : shards)
-            Consensus.forceQuorum(directory.consensus(), shard);
+            Consensus.forceQuorum(directory.consensus(), shard,
+                    TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
         say("Ordered node " + node + " to decide alone for the shards " + shards
-                + ". It declines if one has a leader, or a peer has more of its log.");
+                + ". It declines if one has a leader, or a peer has more of its log or the same order.");
+        say("The order lapses unless the node runs within " + Consensus.ORDER_LIFE.toMinutes() + " minutes.");
         say("Check its log and `payledger status`. Then replace the lost nodes, to restore their copies.");
     }
 

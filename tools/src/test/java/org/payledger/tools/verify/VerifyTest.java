@@ -103,11 +103,9 @@ class VerifyTest {
         try (Storage storage = Storage.create(32 << 20);
                 DurableStore honest = storage.open(work.resolve("honest"));
                 DurableStore forged = storage.open(work.resolve("forged"))) {
-            Manifest manifest;
-            try (Checkpoints.Pin pin = requireNonNull(new Checkpoints(directory).pin())) {
-                manifest = pin.manifest();
-                honest.restore(pin.files());
-            }
+            Checkpoints checkpoints = new Checkpoints(directory);
+            Manifest manifest = checkpoints.latest(_ -> Manifest.NONE);
+            honest.restore(checkpoints.filesOf(manifest));
             forged.advance(Header.read(honest).clock(), 0, Long.MAX_VALUE);
             for (long position = 1; position <= honest.lastPosition(); position++) {
                 forged.append(
@@ -122,9 +120,9 @@ class VerifyTest {
             alterRows.accept(forged);
             Disk.deleteTree(directory);
             Disk.deleteTree(node.store(0));
-            Checkpoints checkpoints = new Checkpoints(directory);
-            forged.checkpoint(honest.checkpointIndex(), checkpoints.beginDraft()).join();
-            checkpoints.commitDraft(manifest.last(), manifest.configuration());
+            Path draft = checkpoints.beginDraft(0);
+            forged.checkpoint(honest.checkpointIndex(), draft).join();
+            checkpoints.commitDraft(draft, manifest.last(), manifest.members(), Manifest.NONE);
         }
     }
 }

@@ -1,0 +1,299 @@
+package org.payledger.consensus.core;
+
+import static org.payledger.consensus.core.Invariant.check;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** A replica's leadership of one term. It sends entries before it has synced them, and counts itself only after. */
+public final class Leader implements Role {
+    /** A follower is silent while it loads a checkpoint that it has copied, so the log is kept for it this long. */
+    static final long COPY_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
+    /** A follower that lacks less than this would not hold up commits if it became a voter. */
+    private static final int NEAR_BYTES = 1 << 20;
+
+    private final Raft raft;
+    private final RaftLog log;
+    private final Map<Integer, Voice> roster;
+    private final Map<Integer, Progress> followers = new TreeMap<>();
+    private final ReadRounds rounds = new ReadRounds();
+    private final Thrift thrift;
+    private final long firstIndex;
+    private long commit;
+    private boolean ticked;
+    private int heir = Raft.NOBODY;
+    private long handOverBy;
+    private boolean heirTold;
+
+    Leader(Raft raft, Map<Integer, Voice> roster, Map<Integer, Voice> electors) {
+        this.raft = raft;
+        this.roster = roster;
+        log = raft.log;
+        thrift = new Thrift(raft, followers.values());
+        List<Long> nonces = new ArrayList<>();
+        if (raft.trust() != Trust.SURE) nonces.add(raft.voice().nonce());
+        for (int node : log.members().all()) {
+            if (node == raft.self) continue;
+            Voice voice = electors.get(node);
+            Progress follower = new Progress(raft, node, voice);
+            followers.put(node, follower);
+            if (voice != null && !follower.isSure()) {
+                follower.welcomed = voice.nonce();
+                nonces.add(voice.nonce());
+            }
+        }
+        firstIndex = append(Entry.Kind.WELCOME, Comeback.welcoming(nonces)).index();
+    }
+
+    /** The first entry of this term. Once that is committed, so is everything that earlier leaders committed. */
+    public long firstIndex() {
+        return firstIndex;
+    }
+
+    /** The last entry that this leader has committed. */
+    public long commit() {
+        return commit;
+    }
+
+    /** Whether it takes entries: it is a sure voter, has committed in its term, and is not handing over. */
+    public boolean isServing() {
+        return log.commit() >= firstIndex && heir == Raft.NOBODY && raft.trust() == Trust.SURE && isVoter(raft.self);
+    }
+
+    public Position propose(byte[] data) {
+        check(isServing(), "only a serving leader takes entries", log.commit(), firstIndex);
+        return append(Entry.Kind.DATA, data);
+    }
+
+    /** Returns the round that a read which arrives now has to wait for. */
+    public long requestRound() {
+        return rounds.request();
+    }
+
+    /** The latest round that a quorum has answered. */
+    public long confirmedRound() {
+        return rounds.confirmed();
+    }
+
+    /** Members change one at a time, and only after a commit in this term, so that any two quorums meet. */
+    public boolean mayChangeMembers() {
+        return isServing() && log.membersIndex() <= log.commit();
+    }
+
+    public void changeMembers(Membership next) {
+        check(mayChangeMembers(), "one change of members at a time", log.membersIndex(), log.commit());
+        List<Integer> nodes = next.all();
+        followers.keySet().retainAll(nodes);
+        for (int node : nodes) {
+            if (node != raft.self) followers.computeIfAbsent(node, _ -> new Progress(raft, node, null));
+        }
+        append(Entry.Kind.MEMBERS, next.encode());
+        thrift.review(false);
+    }
+
+    /** Whether some members have a quorum of sure voters that answer, without one node's help. */
+    public boolean hasQuorumWithout(Membership members, int absent) {
+        return Quorum.isReached(members,
+                node -> node != absent && (node == raft.self || isCaughtUp(node)) ? Trust.SURE : null);
+    }
+
+    /** Lets a follower discard its files if the others can do without it, and counts it out until it is back. */
+    public boolean excuse(int node) {
+        Progress follower = followers.get(node);
+        if (follower != null) follower.voice = null;
+        return mayChangeMembers() && hasQuorumWithout(log.members(), node);
+    }
+
+    /** Whether a follower is sure, answers, and is near the end of the log. */
+    public boolean isCaughtUp(int node) {
+        Progress follower = followers.get(node);
+        return follower != null && follower.isSure() && follower.wasHeardWithin(raft.timing.timeout())
+                && follower.match >= log.base().index()
+                && log.bytesBetween(follower.match, log.commit()) < NEAR_BYTES;
+    }
+
+    /** Whether a follower has been silent for some time, or for much longer if it may be loading a checkpoint. */
+    public boolean isSilent(int node, long nanos) {
+        Progress follower = followers.get(node);
+        if (follower == null) return true;
+        boolean copying = follower.offered != null && follower.voice != null && !raft.settings.isDown().test(node);
+        return !follower.wasHeardWithin(copying ? COPY_SILENCE_NANOS : nanos);
+    }
+
+    /** The indexes of the checkpoints that followers are catching up from. */
+    public List<Long> offeredCheckpoints() {
+        List<Long> indexes = new ArrayList<>();
+        for (Progress follower : followers.values()) {
+            if (follower.offered != null && follower.wasHeardWithin(COPY_SILENCE_NANOS)) {
+                indexes.add(Math.max(follower.offered.index(), follower.match));
+            }
+        }
+        return indexes;
+    }
+
+    /** Stops taking entries, and tells a voter to stand once it has them all. Returns false if it is not fit to. */
+    public boolean handOver(int node) {
+        if (heir != Raft.NOBODY || !isVoter(node) || !isCaughtUp(node)) return false;
+        heir = node;
+        heirTold = false;
+        handOverBy = raft.now + 2 * raft.timing.timeout();
+        thrift.review(false);
+        return true;
+    }
+
+    /** Hands over to the voter that has most of the log, if one is fit. */
+    public boolean handOver() {
+        return followers.values().stream().sorted(Comparator.comparingLong(follower -> -follower.match))
+                .anyMatch(follower -> handOver(follower.node));
+    }
+
+    public boolean isHandingOver() {
+        return heir != Raft.NOBODY;
+    }
+
+    void acknowledged(int from, Message.Ack ack) {
+        Progress follower = followers.get(from);
+        if (follower == null) return;
+        if (ack.match() > log.last().index() || ack.round() >= rounds.next()) {
+            // It has been sent what this leader does not remember sending.
+            raft.doubt();
+            return;
+        }
+        follower.acknowledged(ack);
+        if (Boolean.logicalOr(advanceCommit(), confirmRound())) thrift.promote(follower);
+    }
+
+    void rejected(int from, Message.Reject reject) {
+        Progress follower = followers.get(from);
+        if (follower != null && reject.round() > 0) follower.rejected(reject, rounds.next());
+    }
+
+    void loaded(int node, List<Entry> entries) {
+        Progress follower = followers.get(node);
+        if (follower != null) follower.loaded(entries);
+    }
+
+    /** Only an entry of this term is committed by counting. Those before it follow. */
+    boolean advanceCommit() {
+        long index = reachedByQuorum(log.synced(), follower -> follower.match, log.commit());
+        if (index <= log.commit() || index < firstIndex) return false;
+        log.commitUpTo(index);
+        commit = index;
+        thrift.answered();
+        return true;
+    }
+
+    @Override
+    public void tick() {
+        ticked = true;
+        heirTold = false;
+        if (heir != Raft.NOBODY && raft.now >= handOverBy) heir = Raft.NOBODY;
+        if (!isVoter(raft.self) && log.commit() >= firstIndex) handOver();
+        thrift.review(mayChangeMembers());
+        if (!isQuorum(true, follower -> follower.wasHeardWithin(raft.timing.solitude()))) raft.follow(Raft.NOBODY);
+    }
+
+    @Override
+    public long deadline() {
+        return thrift.deadline();
+    }
+
+    @Override
+    public void expire() {
+        thrift.expire();
+    }
+
+    @Override
+    public void flush() {
+        welcome();
+        // While entries or a round are on their way, reads wait to ride on what follows.
+        boolean beginsRound = !rounds.isInFlight() && log.commit() == log.last().index();
+        long round = rounds.next();
+        boolean prompt = rounds.isAwaited();
+        boolean sent = followers.isEmpty();
+        for (Progress follower : followers.values()) {
+            boolean heartbeat = ticked && raft.now - follower.sentAt >= raft.timing.heartbeat() / 2;
+            if (!heartbeat && thrift.holdsBack(follower)) continue;
+            boolean owed = rounds.isOwedTo(follower) && (beginsRound || follower.spare);
+            if (follower.sendEntries(round, prompt)) {
+                sent = true;
+            } else if (heartbeat || owed || follower.sentRound == 0) {
+                follower.sendHeartbeat(round, prompt);
+                sent = true;
+            }
+        }
+        ticked = false;
+        if (sent || (prompt && beginsRound)) rounds.markSent();
+        if (prompt) confirmRound();
+        thrift.waiting(rounds.isInFlight() || log.commit() < log.last().index());
+        tellHeir();
+    }
+
+    private boolean confirmRound() {
+        if (!rounds.isAwaited()) return false;
+        long round = reachedByQuorum(rounds.next() - 1, follower -> follower.round, rounds.confirmed());
+        if (round <= rounds.confirmed()) return false;
+        rounds.confirm(round);
+        if (log.commit() == log.last().index()) thrift.answered();
+        return true;
+    }
+
+    /** Logs the nonces of the followers that ask to become sure, once they are following the log. */
+    private void welcome() {
+        for (Progress follower : followers.values()) {
+            Voice voice = follower.voice;
+            if (voice == null || follower.isSure() || follower.match == 0 || heir != Raft.NOBODY) continue;
+            if (follower.welcomed != null && follower.welcomed == voice.nonce()) continue;
+            follower.welcomed = voice.nonce();
+            append(Entry.Kind.WELCOME, Comeback.welcoming(List.of(voice.nonce())));
+        }
+    }
+
+    /** Waits for the last commit too, so that the entries in flight are answered by this leader. */
+    private void tellHeir() {
+        Progress follower = followers.get(heir);
+        long last = log.last().index();
+        if (follower == null || heirTold || follower.match < last || log.commit() < last) return;
+        raft.send(heir, new Message.TimeoutNow(raft.term()));
+        heirTold = true;
+    }
+
+    /** The highest value that a quorum has reached, or the floor if that is higher. */
+    private long reachedByQuorum(long own, ToLongFunction<Progress> value, long floor) {
+        long best = floor;
+        if (own > best && isQuorum(true, other -> value.applyAsLong(other) >= own)) best = own;
+        for (Progress follower : followers.values()) {
+            long reached = value.applyAsLong(follower);
+            if (reached > best && isQuorum(own >= reached, other -> value.applyAsLong(other) >= reached)) {
+                best = reached;
+            }
+        }
+        return best;
+    }
+
+    private boolean isQuorum(boolean withSelf, Predicate<Progress> included) {
+        return Quorum.isReached(log.members(), node -> {
+            if (node == raft.self) return withSelf ? raft.trust() : null;
+            Progress follower = followers.get(node);
+            return follower != null && included.test(follower)
+                    ? Quorum.counted(follower.voice, roster.get(node))
+                    : null;
+        });
+    }
+
+    private boolean isVoter(int node) {
+        return log.members().voters().contains(node);
+    }
+
+    private Position append(Entry.Kind kind, byte[] data) {
+        Entry entry = Entry.after(log.last(), raft.term(), kind, data);
+        raft.append(entry);
+        return entry.position();
+    }
+}

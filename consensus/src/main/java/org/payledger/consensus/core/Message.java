@@ -1,0 +1,51 @@
+package org.payledger.consensus.core;
+
+import java.util.List;
+import org.payledger.ledger.codec.Tag;
+
+/**
+ * What replicas send each other. Any may be lost, repeated, delayed or overtaken. A new field goes at the end of its
+ * record, where earlier releases do not look.
+ */
+public sealed interface Message {
+    /** The sender's term. */
+    long term();
+
+    /**
+     * Entries from a leader. With none it is a heartbeat.
+     *
+     * @param round rises with every turn in which the leader sends, and comes back in the answer
+     * @param prompt whether something waits for the answer, which otherwise leaves with the follower's next tick
+     */
+    @Tag(1)
+    record Append(long term, long round, boolean prompt, long commit, Position previous,
+            List<Entry> entries) implements Message {}
+
+    /** Says that a follower has synced the leader's log up to an index. */
+    @Tag(2)
+    record Ack(long term, long round, Voice voice, long match) implements Message {}
+
+    /** Says that an append did not fit, and after which index the leader should try next. */
+    @Tag(3)
+    record Reject(long term, long round, Voice voice, long hint) implements Message {}
+
+    /** Takes the place of an append when the leader's log does not reach back far enough. */
+    @Tag(4)
+    record Offer(long term, long round, Position checkpoint) implements Message {}
+
+    /**
+     * Asks for a vote.
+     *
+     * @param ballot is random, and names this candidacy. A candidate that has forgotten may stand twice in a term
+     * @param binding false for a pre-vote, which asks about the next term and changes nothing
+     */
+    @Tag(5)
+    record VoteRequest(long term, long ballot, boolean binding, Position last) implements Message {}
+
+    @Tag(6)
+    record Vote(long term, long ballot, Voice voice, boolean granted) implements Message {}
+
+    /** Tells a follower that is caught up to stand at once. */
+    @Tag(7)
+    record TimeoutNow(long term) implements Message {}
+}

@@ -1,0 +1,279 @@
+package org.payledger.consensus.core;
+
+import static org.payledger.consensus.core.Invariant.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's side of the protocol. Its driver gives it the time, messages and the ends of writes, and after any of
+ * them takes a {@link Ready}. Time is in nanoseconds, and need not pass while the driver itself stands still.
+ */
+public final class Raft {
+    public static final int NOBODY = -1;
+
+    /**
+     * What a replica is given.
+     *
+     * @param thrifty whether a leader sends at once only to a majority
+     * @param isDown whether a node is known to refuse connections
+     */
+    public record Settings(int self, Timing timing, boolean thrifty, RandomGenerator random, IntPredicate isDown) {}
+
+    final int self;
+    final Timing timing;
+    final Settings settings;
+    final RaftLog log;
+    long now;
+    /** Binding elections that this replica has stood in since it last knew a leader. */
+    int candidacies;
+
+    private final Lineage lineage;
+    private final Comeback comeback;
+    private final Map<Integer, Long> heardAt = new HashMap<>();
+    private final List<Ready.Send> outbox = new ArrayList<>();
+    private final List<Ready.Send> awaitingSync = new ArrayList<>();
+    private final List<Ready.Load> loads = new ArrayList<>();
+    private long term;
+    private long ballot;
+    private Role role;
+    private HardState syncedState;
+    private @Nullable HardState writingState;
+    private boolean writeWanted;
+
+    /** Starts as a follower, at time 0. */
+    public Raft(Settings settings, HardState state, RaftLog log, boolean sure) {
+        this.settings = settings;
+        this.log = log;
+        self = settings.self();
+        timing = settings.timing();
+        lineage = state.lineage();
+        syncedState = state;
+        // A checkpoint can be ahead of the log, and of the term that was synced with it.
+        term = Math.max(state.term(), log.last().term());
+        ballot = term == state.term() ? state.ballot() : HardState.NO_BALLOT;
+        comeback = new Comeback(state.damaged() ? Trust.DAMAGED : sure ? Trust.SURE : Trust.UNSURE,
+                settings.random().nextLong());
+        role = new Follower(this, NOBODY, log.members().voters().equals(List.of(self)) ? 0 : timing.overdue());
+    }
+
+    public RaftLog log() {
+        return log;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    public Trust trust() {
+        return voice().trust();
+    }
+
+    /** The node that is thought to lead, or {@link #NOBODY}. */
+    public int leader() {
+        return role instanceof Follower follower ? follower.leader : role instanceof Leader ? self : NOBODY;
+    }
+
+    /** This replica's leadership, which is over once another object or null is returned. */
+    public @Nullable Leader leadership() {
+        return role instanceof Leader leader ? leader : null;
+    }
+
+    /** The highest index that the present leader has called committed, or -1 if it has not said. */
+    public long leaderCommit() {
+        return role instanceof Follower follower ? follower.leaderCommit : log.commit();
+    }
+
+    /** The leader's checkpoint, if this replica can catch up only by copying it. */
+    public @Nullable Position wantedCheckpoint() {
+        return role instanceof Follower follower ? follower.wanted : null;
+    }
+
+    /** The other members that have not been heard from lately. */
+    public List<Integer> silent() {
+        return log.members().all().stream()
+                .filter(node -> node != self
+                        && now - heardAt.getOrDefault(node, -timing.solitude()) >= timing.solitude())
+                .toList();
+    }
+
+    /** Sets the time. Nothing falls due until {@link #ready}, so that the messages that have arrived come first. */
+    public void advanceTo(long nanos) {
+        now = nanos;
+    }
+
+    /** Called once in each heartbeat's time. */
+    public void tick() {
+        role.tick();
+    }
+
+    /** When {@link #ready} should next be called, if nothing happens before. */
+    public long deadline() {
+        return role.deadline();
+    }
+
+    /**
+     * Takes a message from a replica of the same lineage.
+     *
+     * @throws Diverged if following it would discard an entry that may have been acknowledged
+     */
+    public void step(int from, Message message) {
+        heardAt.put(from, now);
+        if (message instanceof Message.VoteRequest request && !request.binding()) {
+            send(from, new Message.Vote(term, request.ballot(), voice(), Elections.grantsPreVote(this, from, request)));
+            return;
+        }
+        if (message.term() > term) {
+            term = message.term();
+            ballot = HardState.NO_BALLOT;
+            follow(NOBODY);
+        }
+        if (message.term() < term) {
+            if (message instanceof Message.Append || message instanceof Message.Offer) {
+                send(from, new Message.Reject(term, 0, voice(), 0));
+            } else if (message instanceof Message.Vote vote && role instanceof Candidate candidate) {
+                candidate.count(from, vote);
+            }
+            return;
+        }
+        switch (message) {
+            case Message.Append append -> followerOf(from).append(append);
+            case Message.Offer offer -> followerOf(from).consider(offer);
+            case Message.VoteRequest request -> vote(from, request);
+            case Message.Vote vote when role instanceof Candidate candidate -> candidate.count(from, vote);
+            case Message.Ack ack when role instanceof Leader leader -> leader.acknowledged(from, ack);
+            case Message.Reject reject when role instanceof Leader leader -> leader.rejected(from, reject);
+            case Message.TimeoutNow _ when role instanceof Follower -> stand(Map.of());
+            case Message.Vote _,Message.Ack _,Message.Reject _,Message.TimeoutNow _ -> {
+            }
+        }
+    }
+
+    /** Says that the last {@link Ready.Write} is durable. */
+    public void written() {
+        syncedState = Objects.requireNonNull(writingState);
+        writingState = null;
+        log.written();
+        if (role instanceof Leader leader) leader.advanceCommit();
+    }
+
+    /** Answers a {@link Ready.Load} with as many of its entries as the disk still had. */
+    public void loaded(Ready.Load load, List<Entry> entries) {
+        if (role instanceof Leader leader) leader.loaded(load.forNode(), entries);
+    }
+
+    /** Asks for a write even if there is no entry for it, which records the commit index. */
+    public void requestWrite() {
+        writeWanted = true;
+    }
+
+    /** Says that the whole machine may have been put back to an earlier state. */
+    public void doubt() {
+        comeback.doubt(settings.random().nextLong());
+        follow(NOBODY);
+    }
+
+    /** Takes the work that is due. */
+    public Ready ready() {
+        if (now >= role.deadline()) role.expire();
+        if (comeback.advance(log)) writeWanted = true;
+        if (role instanceof Candidate candidate) candidate.decide();
+        role.flush();
+        if (isStateSynced()) {
+            outbox.addAll(awaitingSync);
+            awaitingSync.clear();
+        }
+        Ready.Write write = null;
+        if (writingState == null && (writeWanted || log.hasUnsubmitted() || !isStateSynced())) {
+            writingState = new HardState(lineage, term, ballot, trust() == Trust.DAMAGED);
+            write = new Ready.Write(writingState, log.commit(), log.submit());
+            writeWanted = false;
+        }
+        Ready ready = new Ready(List.copyOf(outbox), write, List.copyOf(loads));
+        outbox.clear();
+        loads.clear();
+        return ready;
+    }
+
+    Voice voice() {
+        return comeback.voice();
+    }
+
+    Role role() {
+        return role;
+    }
+
+    /** Whether the disk has the term, the vote and the mark of damage as they are now. */
+    boolean isStateSynced() {
+        return syncedState.term() == term && syncedState.ballot() == ballot
+                && syncedState.damaged() == (trust() == Trust.DAMAGED);
+    }
+
+    void send(int to, Message message) {
+        outbox.add(new Ready.Send(to, message));
+    }
+
+    void load(int forNode, long from, long to) {
+        loads.add(new Ready.Load(forNode, from, to));
+    }
+
+    void append(Entry entry) {
+        log.append(entry);
+        comeback.appended(entry, log);
+    }
+
+    /** A random time below a bound. */
+    long jitter(long bound) {
+        return settings.random().nextLong(bound);
+    }
+
+    void follow(int leader) {
+        role = new Follower(this, leader, timing.timeout());
+    }
+
+    /** Asks whether an election could be won. */
+    void canvass() {
+        role = new Candidate(this, newBallot(), null);
+    }
+
+    /** Stands in the next term, knowing the given voices. */
+    void stand(Map<Integer, Voice> roster) {
+        term++;
+        ballot = newBallot();
+        role = new Candidate(this, ballot, roster);
+        candidacies++;
+    }
+
+    void lead(Map<Integer, Voice> roster, Map<Integer, Voice> electors) {
+        check(log.last().term() < term, "single leader", log.last().term(), term);
+        candidacies = 0;
+        role = new Leader(this, roster, electors);
+    }
+
+    private long newBallot() {
+        return settings.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    private Follower followerOf(int leader) {
+        check(!(role instanceof Leader), "single leader", leader, term);
+        if (leader() != leader) follow(leader);
+        candidacies = 0;
+        return (Follower) role;
+    }
+
+    private void vote(int candidate, Message.VoteRequest request) {
+        boolean free = ballot == HardState.NO_BALLOT && leader() == NOBODY;
+        boolean granted = ballot == request.ballot() || (free && !request.last().isBehind(log.last()));
+        if (granted && free) {
+            ballot = request.ballot();
+            follow(NOBODY);
+        }
+        awaitingSync.add(new Ready.Send(candidate, new Message.Vote(term, request.ballot(), voice(), granted)));
+    }
+}

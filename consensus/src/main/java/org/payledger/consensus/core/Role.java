@@ -1,0 +1,15 @@
+package org.payledger.consensus.core;
+
+/** What a replica does in one part of one term. */
+sealed interface Role permits Follower, Candidate, Leader {
+    /** Called once in each heartbeat's time. */
+    void tick();
+
+    /** When {@link #expire} is due. */
+    long deadline();
+
+    void expire();
+
+    /** Makes the messages that the turn has made due. */
+    void flush();
+}

@@ -1,0 +1,26 @@
+package org.payledger.consensus.core;
+
+/**
+ * How long a replica waits for each thing, in nanoseconds.
+ *
+ * @param timeout how long a follower bears its leader's silence
+ */
+public record Timing(long timeout) {
+    /** The time between ticks. */
+    public long heartbeat() {
+        return timeout / 4;
+    }
+
+    /** A heartbeat that is this late is missing. */
+    long overdue() {
+        return heartbeat() + heartbeat() / 4;
+    }
+
+    /**
+     * How long a leader goes on without a quorum. Alone it acknowledges and answers nothing, so this can be long enough
+     * that a short stall of its followers does not depose it.
+     */
+    public long solitude() {
+        return 5 * timeout;
+    }
+}

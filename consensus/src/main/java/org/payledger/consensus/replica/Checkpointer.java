@@ -1,0 +1,197 @@
+package org.payledger.consensus.replica;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.payledger.consensus.ConsensusException;
+import org.payledger.consensus.StateMachine;
+import org.payledger.consensus.checkpoint.Checkpoints;
+import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.consensus.checkpoint.StoredFile;
+import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
+import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.log.Log;
+import org.payledger.runtime.Loop;
+
+/** Takes a run's checkpoints, serves them to peers, and deletes the files that they make needless. */
+final class Checkpointer {
+    static final int CHUNK_BYTES = 512 << 10;
+    private static final long AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
+    /** Bounds the replay after a restart where entries are slow to apply, as on a small machine. */
+    private static final long REPLAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** While a peer copies a checkpoint, the log after it is kept, up to this many times its usual length. */
+    private static final int GROWTH_DURING_A_COPY = 32;
+
+    private final Site site;
+    private final Jobs jobs;
+    private final RaftLog log;
+    private final Log disk;
+    private final Checkpoints checkpoints;
+    private final Applier<?> applier;
+    private final StateMachine<?> machine;
+    /** The latest checkpoint, and those that peers are copying. */
+    private final NavigableMap<Long, Manifest> kept = new TreeMap<>();
+    private final List<CompletableFuture<Void>> wanted = new ArrayList<>();
+    private final List<CompletableFuture<Void>> served = new ArrayList<>();
+    /** The log is kept back to the checkpoint before the latest, for followers that are a little behind. */
+    private long previousIndex;
+    private long takenAt;
+    private long applyingNanosThen;
+    private double share;
+    private boolean busy;
+    private boolean unswept = true;
+    private boolean tidying;
+
+    Checkpointer(Site site, Jobs jobs, RaftLog log, ReplicaFiles files, Applier<?> applier, StateMachine<?> machine) {
+        this.site = site;
+        this.jobs = jobs;
+        this.log = log;
+        this.applier = applier;
+        this.machine = machine;
+        disk = files.log();
+        checkpoints = site.directory().checkpoints();
+        kept.put(files.checkpoint().index(), files.checkpoint());
+        restartCounting();
+    }
+
+    Manifest latest() {
+        return kept.lastEntry().getValue();
+    }
+
+    /** Takes the directory of checkpoints for a copy, if nothing else is at work in it. */
+    boolean acquire() {
+        if (busy) return false;
+        busy = true;
+        return true;
+    }
+
+    void release() {
+        busy = false;
+    }
+
+    /** Completes when a checkpoint holds all that has been applied by now. */
+    CompletableFuture<Void> request() {
+        wanted.add(new CompletableFuture<>());
+        return wanted.getLast();
+    }
+
+    /**
+     * Starts whatever is due.
+     *
+     * @param offered the indexes from which followers are catching up
+     */
+    void tend(List<Long> offered) {
+        long floor = Math.min(previousIndex, applier.applied());
+        for (long index : offered) {
+            long limit = GROWTH_DURING_A_COPY * site.options().checkpointLogBytes();
+            if (disk.bytesAfter(index) < limit) floor = Math.min(floor, index);
+        }
+        log.compact(floor);
+        long firstKept = log.base().index();
+        if (!tidying && disk.isUntidy(firstKept)) {
+            tidying = true;
+            jobs.perform(Loop.Workers.BACKGROUND, () -> disk.tidy(firstKept), () -> tidying = false);
+        }
+        if (busy) return;
+        unswept |= kept.headMap(latest().index(), false).keySet().retainAll(offered);
+        if (unswept) sweep();
+        else if (!wanted.isEmpty() || isDue()) take();
+    }
+
+    CompletableFuture<byte[]> serve(Request.OfCheckpoint request) {
+        Manifest manifest = kept.get(request.index());
+        if (manifest == null) return Leadership.failure("checkpoint " + request.index() + " is gone");
+        if (request.part() == Request.Part.MANIFEST) return CompletableFuture.completedFuture(manifest.encode());
+        if (request.file() < 0 || request.file() >= manifest.files().size()) return Leadership.failure("no such file");
+        StoredFile file = manifest.files().get(request.file());
+        if (request.length() < 0 || request.length() > CHUNK_BYTES || request.offset() < 0
+                || request.offset() > file.bytes() - request.length()) {
+            return Leadership.failure("the range is not within the file");
+        }
+        return site.loop().offload(Loop.Workers.BACKGROUND, () -> {
+            if (request.part() == Request.Part.SUSPECT) checkpoints.verify(manifest, List.of(file));
+            return checkpoints.read(manifest, file, request.offset(), request.length());
+        }).whenComplete((_, failure) -> {
+            // A checkpoint that was swept meanwhile is no fault of the disk's.
+            if (failure != null && kept.containsKey(request.index())) jobs.halt(Halt.of(failure));
+        });
+    }
+
+    void stop() {
+        var stopped = new ConsensusException("the replica has stopped");
+        Stream.concat(wanted.stream(), served.stream()).toList()
+                .forEach(future -> future.completeExceptionally(stopped));
+    }
+
+    private boolean isDue() {
+        long saved = latest().index();
+        long grown = disk.bytesAfter(saved) - disk.bytesAfter(applier.applied());
+        return applier.applied() > saved && (grown > share * site.options().checkpointLogBytes()
+                || applier.applyingNanos() - applyingNanosThen > share * REPLAY_NANOS
+                || site.loop().nanoTime() - takenAt > AGE_NANOS);
+    }
+
+    private void sweep() {
+        busy = true;
+        unswept = false;
+        Set<Long> indexes = new TreeSet<>(kept.keySet());
+        jobs.perform(Loop.Workers.BACKGROUND, () -> checkpoints.sweep(indexes), this::release);
+    }
+
+    private void take() {
+        served.addAll(wanted);
+        wanted.clear();
+        if (applier.applied() == latest().index()) {
+            finish();
+            return;
+        }
+        busy = true;
+        long nonce = site.loop().random().nextLong();
+        jobs.offload(Loop.Workers.BACKGROUND, () -> checkpoints.beginDraft(nonce), this::fill);
+    }
+
+    private void fill(Path draft) {
+        Position last = log.at(applier.applied());
+        Membership members = log.membersAt(last.index());
+        Manifest before = latest();
+        restartCounting();
+        CompletableFuture<?> filled;
+        try {
+            filled = machine.checkpoint(last.index(), draft);
+        } catch (RuntimeException e) {
+            throw Halt.ofStateMachine(e);
+        }
+        filled.whenCompleteAsync((_, failure) -> {
+            if (failure != null) jobs.halt(Halt.ofStateMachine(failure));
+            jobs.offload(Loop.Workers.BACKGROUND, () -> checkpoints.commitDraft(draft, last, members, before),
+                    manifest -> {
+                        previousIndex = before.index();
+                        kept.put(manifest.index(), manifest);
+                        log.checkpointed(last);
+                        release();
+                        finish();
+                    });
+        }, site.loop());
+    }
+
+    private void finish() {
+        List<CompletableFuture<Void>> done = List.copyOf(served);
+        served.clear();
+        done.forEach(future -> future.complete(null));
+    }
+
+    private void restartCounting() {
+        takenAt = site.loop().nanoTime();
+        applyingNanosThen = applier.applyingNanos();
+        // It varies, so that the replicas of a group do not all flush at once.
+        share = site.loop().random().nextDouble(0.75, 1.25);
+    }
+}

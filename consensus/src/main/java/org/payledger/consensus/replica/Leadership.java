@@ -1,0 +1,117 @@
+package org.payledger.consensus.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ConsensusException;
+import org.payledger.consensus.core.Leader;
+import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.core.RaftLog;
+
+/**
+ * What has been asked of one leadership: a hand-over, and changes of members. A new member is first a learner, and
+ * becomes a voter once it is sure and has caught up.
+ */
+final class Leadership {
+    /** An invited node that stays silent this long is given up, and so is a learner that nobody has asked for. */
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    final Leader leader;
+
+    private final int self;
+    private final RaftLog log;
+    private final Map<Integer, CompletableFuture<Void>> joining = new TreeMap<>();
+    private final Map<Integer, CompletableFuture<Void>> leaving = new TreeMap<>();
+    private @Nullable CompletableFuture<Void> handOver;
+    private long askedAt;
+
+    Leadership(Leader leader, RaftLog log, int self, long now) {
+        this.leader = leader;
+        this.log = log;
+        this.self = self;
+        askedAt = now;
+    }
+
+    static <T> CompletableFuture<T> failure(String why) {
+        return CompletableFuture.failedFuture(new ConsensusException(why));
+    }
+
+    CompletableFuture<Void> handOver(int node) {
+        if (node == self) return CompletableFuture.completedFuture(null);
+        if (!leader.handOver(node)) return failure("node " + node + " is not a voter that has caught up");
+        handOver = new CompletableFuture<>();
+        return handOver;
+    }
+
+    CompletableFuture<Void> add(int node) {
+        return joining.computeIfAbsent(node, _ -> new CompletableFuture<>()).copy();
+    }
+
+    CompletableFuture<Void> remove(int node) {
+        if (node == self) return failure("a leader must hand over before it is removed");
+        fail(joining.remove(node), "node " + node + " was removed");
+        if (!leader.mayChangeMembers()) return failure("another change of members is under way");
+        Membership rest = log.members().removing(node);
+        if (!rest.equals(log.members())) {
+            // A change that cannot commit would block the group.
+            if (!leader.hasQuorumWithout(rest, node)) return failure("the other members have no quorum");
+            leader.changeMembers(rest);
+        }
+        return leaving.computeIfAbsent(node, _ -> new CompletableFuture<>()).copy();
+    }
+
+    /** Takes the next step, and answers whoever waits for one that has been applied. */
+    void review(long applied, long now) {
+        if (handOver != null && !leader.isHandingOver()) {
+            CompletableFuture<Void> failed = handOver;
+            handOver = null;
+            fail(failed, "the node did not take over in time");
+        }
+        if (!leader.mayChangeMembers() || applied < log.membersIndex()) return;
+        Membership members = log.members();
+        if (!leaving.isEmpty()) {
+            int node = leaving.keySet().iterator().next();
+            if (members.all().contains(node)) leader.changeMembers(members.removing(node));
+            else
+                Objects.requireNonNull(leaving.remove(node)).complete(null);
+        } else if (!joining.isEmpty()) {
+            askedAt = now;
+            advance(joining.keySet().iterator().next(), members);
+        } else if (!members.learners().isEmpty() && now - askedAt > PATIENCE_NANOS) {
+            leader.changeMembers(members.removing(members.learners().getFirst()));
+        }
+    }
+
+    /** Ends it. A hand-over has succeeded if the replica runs on. */
+    void end(boolean runsOn) {
+        List<CompletableFuture<Void>> waiting = new ArrayList<>(joining.values());
+        waiting.addAll(leaving.values());
+        if (handOver != null && runsOn) handOver.complete(null);
+        fail(handOver, "the replica has stopped");
+        waiting.forEach(future -> fail(future, "this replica no longer leads"));
+    }
+
+    private void advance(int node, Membership members) {
+        if (members.voters().contains(node)) {
+            Objects.requireNonNull(joining.remove(node)).complete(null);
+        } else if (!members.learners().contains(node)) {
+            leader.changeMembers(members.adding(node));
+        } else if (leader.isCaughtUp(node)) {
+            Membership next = members.adding(node);
+            if (leader.hasQuorumWithout(next, Raft.NOBODY)) leader.changeMembers(next);
+        } else if (leader.isSilent(node, PATIENCE_NANOS)) {
+            leader.changeMembers(members.removing(node));
+            fail(joining.remove(node), "node " + node + " has no replica of the group that answers");
+        }
+    }
+
+    private static void fail(@Nullable CompletableFuture<Void> future, String why) {
+        if (future != null) future.completeExceptionally(new ConsensusException(why));
+    }
+}

@@ -1,0 +1,92 @@
+package org.payledger.consensus.replica;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import org.payledger.consensus.StateMachine;
+import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.log.Damaged;
+import org.payledger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a replica from its disk to the start of a run. It is made on the loop, and does its work on a worker.
+ *
+ * @param nonce names whatever it creates
+ * @param generation of the witness
+ */
+record Opening(Site site, long nonce, int generation, long nowMicros, long startedAtMicros) {
+    /** What has to happen to the files first. */
+    sealed interface Plan {
+        record AsTheyAre() implements Plan {}
+
+        /** Reads the whole checkpoint, since the state machine failed on it or after it. */
+        record Verify() implements Plan {}
+
+        record Force() implements Plan {}
+
+        record Renew(Lineage lineage) implements Plan {}
+
+        record SetAside(Lineage lineage, boolean withLoss) implements Plan {}
+    }
+
+    /** Files whose checkpoint the state machine has loaded, and the operator's order if one was waiting. */
+    record Opened(ReplicaFiles files, boolean sure, OptionalLong order) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
+
+    static Opening now(Site site, ReplicaClock clock) {
+        clock.advance();
+        Loop loop = site.loop();
+        long uptimeMicros = (loop.nanoTime() - site.options().startedAtNanos()) / 1000;
+        return new Opening(site, loop.random().nextLong(), site.witness().generation(), clock.wallMicros(),
+                clock.wallMicros() - uptimeMicros);
+    }
+
+    Opened open(Plan plan, StateMachine<?> machine) throws IOException {
+        ReplicaDirectory directory = site.directory();
+        if (plan instanceof Plan.SetAside(Lineage lineage, boolean withLoss)) {
+            LOG.warn("A forced quorum has overruled this replica of group {}. Its files are now in {}", site.group(),
+                    directory.setAside(withLoss));
+            directory.renew(site.self(), lineage, nonce);
+        } else if (plan instanceof Plan.Renew(Lineage lineage)) {
+            LOG.info("Group {} starts afresh on this node", site.group());
+            directory.renew(site.self(), lineage, nonce);
+        }
+        ReplicaFiles files = ReplicaFiles.open(site);
+        try {
+            boolean sure = files.consult(site, generation, nowMicros, startedAtMicros);
+            Manifest checkpoint = files.checkpoint();
+            if (plan instanceof Plan.Verify) directory.checkpoints().verify(checkpoint, checkpoint.files());
+            if (plan instanceof Plan.Force) {
+                LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
+                        site.group(), files.last());
+                files.forceQuorum(nonce);
+                site.witness().erase();
+                sure = false;
+            }
+            restore(machine, checkpoint);
+            return new Opened(files, sure, directory.takeOrder());
+        } catch (IOException | RuntimeException e) {
+            files.close();
+            throw e;
+        }
+    }
+
+    private void restore(StateMachine<?> machine, Manifest checkpoint) throws IOException {
+        Path files = site.directory().checkpoints().filesOf(checkpoint);
+        long index;
+        try {
+            index = machine.restore(checkpoint.index() == 0 ? null : files);
+        } catch (IOException | RuntimeException e) {
+            throw Halt.ofStateMachine(e);
+        }
+        // A group's first state has no index, and earlier releases gave the state that of its last entry of data.
+        boolean exact = checkpoint.last().hash() != 0;
+        if (exact ? index != checkpoint.index() : index > checkpoint.index()) {
+            throw new Damaged(files, "it holds the state as of entry " + index + ", and not " + checkpoint.index());
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package org.payledger.consensus.replica;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.checkpoint.Checkpoints;
+import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.HardState;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
+import org.payledger.consensus.log.Change;
+import org.payledger.consensus.log.Log;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.Disk;
+import org.payledger.storage.files.SealedFile;
+
+/** The directory of one replica. The replica exists exactly when its log does, so the log is made last. It blocks. */
+public final class ReplicaDirectory {
+    private static final SealedFile ORDER = new SealedFile(0x504c4651, 1);
+    private static final String WITH_LOSS = "-lost-";
+
+    private final int group;
+    private final Path root;
+    private final Path setAside;
+
+    public ReplicaDirectory(Path directory, int group) {
+        this.group = group;
+        root = directory.resolve("group-" + group);
+        setAside = directory.resolve("set-aside");
+    }
+
+    /** Writes a group's first entry, which names its founders, and the state that it starts from if there is any. */
+    public void found(int node, List<Integer> nodes, @Nullable Path state, long logId) throws IOException {
+        if (!nodes.contains(node) || nodes.stream().distinct().count() != nodes.size()) {
+            throw new IllegalArgumentException("the founders " + nodes + " must differ and include node " + node);
+        }
+        if (hasLog()) throw new FileAlreadyExistsException(log().toString(), null, "the group is here already");
+        Membership founders = Membership.of(nodes);
+        Disk.deleteTree(root);
+        // The log starts after the checkpoint, so a later member cannot catch up without copying it.
+        long first = state == null ? 1 : 3;
+        if (state != null) {
+            Path draft = checkpoints().beginDraft(logId);
+            try (Stream<Path> paths = Files.walk(state)) {
+                for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                    Path link = draft.resolve(state.relativize(file).toString());
+                    Files.createDirectories(link.resolveSibling("."));
+                    Files.createLink(link, file);
+                }
+            }
+            checkpoints().commitDraft(draft, new Position(1, first - 1, 0), founders, Manifest.NONE);
+        }
+        var start = new Change.Start(logId, node, new HardState(Lineage.FIRST, 1, HardState.NO_BALLOT, false), first);
+        Log.create(log(), start, List.of(new Entry(new Position(1, first, 0), Entry.Kind.MEMBERS, founders.encode())));
+    }
+
+    /** Leaves the operator's order where the replica looks for it. */
+    public void giveOrder(long nowMicros) throws IOException {
+        if (!hasLog()) throw new NoSuchFileException(log().toString(), null, "no replica of group " + group + " here");
+        ORDER.write(order(), ByteBuffer.allocate(Long.BYTES).putLong(nowMicros).array());
+    }
+
+    /** Removes the order, so that it is looked at only once. Returns when it was given, or 0 if that is not known. */
+    OptionalLong takeOrder() throws IOException {
+        if (!Files.exists(order())) return OptionalLong.empty();
+        long givenAtMicros;
+        try {
+            givenAtMicros = ByteBuffer.wrap(ORDER.read(order())).getLong();
+        } catch (DamagedStore | UnknownFormat _) {
+            givenAtMicros = 0;
+        }
+        Files.delete(order());
+        Disk.sync(root);
+        return OptionalLong.of(givenAtMicros);
+    }
+
+    /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
+    void renew(int node, Lineage lineage, long logId) throws IOException {
+        String suffix = "-" + Long.toHexString(logId);
+        // The log goes first, so that a crash leaves no replica that merely looks short.
+        for (Path old : List.of(log(), checkpoints().directory())) {
+            if (!Files.exists(old)) continue;
+            Disk.createDirectories(leftovers());
+            Files.move(old, leftovers().resolve(old.getFileName() + suffix));
+            Disk.sync(leftovers());
+            Disk.sync(root);
+        }
+        Log.create(log(), new Change.Start(logId, node, new HardState(lineage, 0, HardState.NO_BALLOT, true), 1),
+                List.of());
+    }
+
+    /**
+     * Moves the whole replica to where nothing deletes it, and returns that place.
+     *
+     * @param withLoss whether it holds committed entries that the group now lacks
+     */
+    Path setAside(boolean withLoss) throws IOException {
+        Disk.createDirectories(setAside);
+        for (int number = 1;; number++) {
+            Path target = setAside.resolve(root.getFileName() + (withLoss ? WITH_LOSS : "-") + number);
+            if (Files.exists(target)) continue;
+            Files.move(root, target, StandardCopyOption.ATOMIC_MOVE);
+            Disk.sync(setAside);
+            Disk.sync(Objects.requireNonNull(setAside.getParent()));
+            return target;
+        }
+    }
+
+    /** A replica that was set aside with committed entries, and that no operator has yet taken away. */
+    Optional<Path> setAsideWithLoss() throws IOException {
+        if (!Files.isDirectory(setAside)) return Optional.empty();
+        return Disk.list(setAside).stream()
+                .filter(found -> found.getFileName().toString().startsWith(root.getFileName() + WITH_LOSS)).findFirst();
+    }
+
+    /** Removes the log in one step, so that a crash leaves no part of it under its name, and then the rest. */
+    void delete() throws IOException {
+        Path retired = root.resolve("retired");
+        Disk.deleteTree(retired);
+        if (hasLog()) {
+            Files.move(log(), retired);
+            Disk.sync(root);
+        }
+        Disk.deleteTree(root);
+    }
+
+    boolean hasLog() throws IOException {
+        try {
+            return Files.readAttributes(log(), BasicFileAttributes.class).isDirectory();
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    Path log() {
+        return root.resolve("log");
+    }
+
+    Checkpoints checkpoints() {
+        return new Checkpoints(root.resolve("checkpoints"));
+    }
+
+    Path leftovers() {
+        return root.resolve("leftovers");
+    }
+
+    private Path order() {
+        return root.resolve("force-quorum");
+    }
+}

@@ -1,0 +1,101 @@
+package org.payledger.consensus.replica;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.payledger.consensus.checkpoint.Manifest;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.HardState;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Membership;
+import org.payledger.consensus.core.Position;
+import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.log.Damaged;
+import org.payledger.consensus.log.Log;
+import org.payledger.consensus.log.Witness;
+import org.payledger.consensus.migration.EarlierFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's log and latest checkpoint, open, checked and in step with each other. It blocks. */
+record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaFiles.class);
+
+    /**
+     * Opens the files, and finishes whatever a crash or an upgrade left half done.
+     *
+     * @throws Damaged if they have lost something
+     * @throws Halt if there are none, or they are another node's
+     */
+    static ReplicaFiles open(Site site) throws IOException {
+        ReplicaDirectory directory = site.directory();
+        if (!directory.hasLog()) throw new Halt(Halt.Remedy.REBUILD, "its disk is empty");
+        var earlier = new EarlierFiles();
+        Log log = Log.open(directory.log(), Math.clamp(site.options().checkpointLogBytes() / 8, 16 << 10, 16 << 20),
+                earlier);
+        try {
+            if (log.node() != site.self()) {
+                throw new Halt(Halt.Remedy.STOP, directory.log() + " holds the data of node " + log.node()
+                        + ", and this is node " + site.self() + ". Give each node its own data directory back");
+            }
+            var files = new ReplicaFiles(log, directory.checkpoints().latest(earlier::manifest));
+            if (log.firstIndex() > files.checkpoint.index() + 1) {
+                throw new Damaged(directory.log(),
+                        "it starts at entry " + log.firstIndex() + ", and no checkpoint reaches that far");
+            }
+            if (log.isFromEarlierRelease()) log.write(earlier.upgrade(log.state(), files.last()), 0, List.of());
+            return files;
+        } catch (IOException | RuntimeException e) {
+            log.close();
+            throw e;
+        }
+    }
+
+    /** Asks the witness whether the replica is sure. This comes before any other write, which would raise the serial. */
+    boolean consult(Site site, int generation, long nowMicros, long startedAtMicros) throws IOException {
+        Witness.Finding finding = site.witness().judge(log, startedAtMicros);
+        if (finding == Witness.Finding.OLD && !log.state().damaged()) {
+            LOG.warn("The log of group {} is older than its witness, so it has lost writes", site.group());
+            log.write(log.state().withDamage(), 0, List.of());
+        }
+        // A checkpoint that was copied from a peer, or taken ahead of the log's fsync, replaces the log.
+        if (!meetsCheckpoint()) log.reset(checkpoint.index() + 1);
+        boolean sure = finding == Witness.Finding.CURRENT && !log.state().damaged();
+        if (sure) site.witness().vouch(log, generation, nowMicros);
+        else
+            site.witness().erase();
+        return sure;
+    }
+
+    /** Where the replica's history ends. */
+    Position last() {
+        Position logged = log.last();
+        return logged != null && meetsCheckpoint() ? logged : checkpoint.last();
+    }
+
+    long commit() {
+        return Math.max(log.commit(), checkpoint.index());
+    }
+
+    RaftLog toRaftLog(long cacheBytes) {
+        return new RaftLog(checkpoint.last(), checkpoint.members(), log.summaries(), log.commit(), cacheBytes);
+    }
+
+    /** Begins a lineage in which this node is the only member, in one write. */
+    void forceQuorum(long id) throws IOException {
+        Position last = last();
+        long term = Math.max(log.state().term(), last.term()) + 1;
+        var lineage = new Lineage(log.state().lineage().forcedQuorums() + 1, id, last.index());
+        log.write(new HardState(lineage, term, HardState.NO_BALLOT, false), last.index() + 1,
+                List.of(Entry.after(last, term, Entry.Kind.MEMBERS, Membership.of(List.of(log.node())).encode())));
+    }
+
+    @Override
+    public void close() throws IOException {
+        log.close();
+    }
+
+    private boolean meetsCheckpoint() {
+        return log.firstIndex() == checkpoint.index() + 1 || checkpoint.last().equals(log.at(checkpoint.index()));
+    }
+}

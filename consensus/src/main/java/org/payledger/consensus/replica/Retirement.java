@@ -1,0 +1,64 @@
+package org.payledger.consensus.replica;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.log.Damaged;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Disposes of the files of a closed replica whose group has moved to other nodes. */
+final class Retirement {
+    private record Held(Lineage lineage, long commit) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Retirement.class);
+
+    private Retirement() {}
+
+    /** Whether a replica knows of commits that a lineage which overrules it may lack. */
+    static boolean losesCommits(Lineage own, long commit, Lineage theirs) {
+        return theirs.forcedQuorums() != own.forcedQuorums() + 1 || commit > theirs.fromIndex();
+    }
+
+    /** Call it on the site's loop. */
+    static CompletableFuture<Boolean> retire(Site site) {
+        List<CompletableFuture<Lineage>> answers = site.peersWith(List.of()).stream()
+                .map(peer -> site.ask(peer, new Request.Compare()).handle(
+                        (answer, _) -> answer == null ? Lineage.FIRST : Wire.LINEAGES.read(new Decoder(answer))))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenCompose(_ -> {
+            List<Lineage> theirs = answers.stream().map(CompletableFuture::resultNow).toList();
+            return site.loop().offload(Loop.Workers.BACKGROUND, Jobs.callable(() -> dispose(site, theirs)));
+        });
+    }
+
+    private static void dispose(Site site, List<Lineage> theirs) throws IOException {
+        Held held = inspect(site);
+        site.witness().erase();
+        for (Lineage other : theirs) {
+            if (held != null && other.overrules(held.lineage)) {
+                LOG.warn("A forced quorum has overruled this replica of group {}. Its files are now in {}",
+                        site.group(),
+                        site.directory().setAside(losesCommits(held.lineage, held.commit, other)));
+                return;
+            }
+        }
+        site.directory().delete();
+    }
+
+    /** Returns null if the files are missing or damaged, and throws if they are another node's. */
+    private static @Nullable Held inspect(Site site) throws IOException {
+        if (!site.directory().hasLog()) return null;
+        try (ReplicaFiles files = ReplicaFiles.open(site)) {
+            return new Held(files.log().state().lineage(), files.commit());
+        } catch (Damaged _) {
+            return null;
+        } catch (Halt foreign) {
+            throw new IOException(foreign.reason(), foreign);
+        }
+    }
+}

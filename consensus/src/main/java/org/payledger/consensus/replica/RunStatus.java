@@ -1,0 +1,62 @@
+package org.payledger.consensus.replica;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.core.Leader;
+import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.core.Trust;
+
+/** Works out what a running replica says of itself. */
+final class RunStatus {
+    /** A follower is caught up while it has applied what was committed this long ago. */
+    private static final long LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final int self;
+    private final Raft raft;
+    private final int forcedQuorums;
+    private long targetIndex = -1;
+    private long caughtUpAt = -LAG_NANOS;
+
+    RunStatus(int self, Raft raft, int forcedQuorums) {
+        this.self = self;
+        this.raft = raft;
+        this.forcedQuorums = forcedQuorums;
+    }
+
+    ReplicaStatus at(long applied, long now) {
+        if (targetIndex < 0) targetIndex = raft.leaderCommit();
+        if (targetIndex >= 0 && applied >= targetIndex && raft.leader() != Raft.NOBODY) {
+            caughtUpAt = now;
+            targetIndex = Math.max(applied, raft.leaderCommit());
+        }
+        List<Integer> voters = raft.log().membersAt(applied).voters();
+        Leader leader = raft.leadership();
+        ReplicaStatus.Phase phase;
+        if (leader != null && leader.isServing() && applied >= leader.firstIndex()) {
+            phase = ReplicaStatus.Phase.LEADING;
+        } else if (raft.trust() != Trust.SURE || !raft.log().members().voters().contains(self)) {
+            phase = ReplicaStatus.Phase.REJOINING;
+        } else if (raft.leader() == Raft.NOBODY || !voters.contains(self) || now - caughtUpAt >= LAG_NANOS) {
+            phase = ReplicaStatus.Phase.CATCHING_UP;
+        } else {
+            phase = ReplicaStatus.Phase.FOLLOWING;
+        }
+        return new ReplicaStatus(phase, raft.leader(), voters, applied, forcedQuorums,
+                phase == ReplicaStatus.Phase.REJOINING ? whyRejoining() : null);
+    }
+
+    private String whyRejoining() {
+        if (raft.trust() == Trust.SURE) return "it is not yet a member";
+        if (raft.leader() != Raft.NOBODY) return "it is catching up, and counts for no majority until then";
+        List<Integer> silent = raft.silent();
+        String waits = silent.isEmpty()
+                ? "waits for the others to elect a leader"
+                : "waits to hear from nodes " + silent;
+        if (raft.trust() == Trust.DAMAGED) return "its disk has lost writes, and it " + waits;
+        // A copy from the time of founding looks the same.
+        return raft.log().last().term() <= 1
+                ? "it is new, and " + waits + ", since a shard starts with its founders"
+                : "it cannot prove that its disk is current, and " + waits;
+    }
+}

@@ -1,0 +1,53 @@
+package org.payledger.consensus.replica;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ConsensusOptions;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Timing;
+import org.payledger.consensus.log.Witness;
+import org.payledger.net.Lane;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
+
+/** What stays the same from one run of a replica to the next. */
+record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, Witness witness,
+        Supplier<? extends Collection<Integer>> hint) {
+    int self() {
+        return network.self();
+    }
+
+    Timing timing() {
+        return new Timing(options.electionTimeout().toNanos());
+    }
+
+    ReplicaDirectory directory() {
+        return new ReplicaDirectory(options.directory(), group);
+    }
+
+    /** The other nodes that may hold the group, given some that are known to have. */
+    List<Integer> peersWith(List<Integer> known) {
+        Set<Integer> nodes = new TreeSet<>(known);
+        nodes.addAll(hint.get());
+        nodes.remove(self());
+        return List.copyOf(nodes);
+    }
+
+    void send(int node, Lineage lineage, @Nullable Message message) {
+        network.send(node, Service.RAFT, Wire.encode(group, lineage, message));
+    }
+
+    /** Makes a request of a peer. The future completes on the loop. */
+    CompletableFuture<byte[]> ask(int node, Request request) {
+        boolean bulk = request instanceof Request.OfCheckpoint;
+        return network.call(node, Service.RECOVERY, bulk ? Lane.BULK : Lane.CONTROL, Wire.encode(group, request),
+                bulk ? 10_000 : 5 * options.electionTimeout().toMillis()).whenCompleteAsync((_, _) -> {}, loop);
+    }
+}

@@ -1,0 +1,64 @@
+package org.payledger.consensus.replica;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.StateMachine;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Publishes a replica's status to any thread, and tells the state machine and the log what has changed. */
+final class StatusBoard {
+    private static final Logger LOG = LoggerFactory.getLogger(StatusBoard.class);
+
+    private final int group;
+    private final StateMachine<?> machine;
+    private volatile ReplicaStatus status = new ReplicaStatus(ReplicaStatus.Phase.CATCHING_UP, ReplicaStatus.NO_LEADER,
+            List.of(), 0, 0, null);
+    private @Nullable String loss;
+
+    StatusBoard(int group, StateMachine<?> machine) {
+        this.group = group;
+        this.machine = machine;
+    }
+
+    ReplicaStatus status() {
+        return status;
+    }
+
+    /** Names a replica that was set aside with committed entries. It is a problem until an operator takes it away. */
+    void noteSetAside(@Nullable Path directory) {
+        loss = directory == null
+                ? null
+                : "a forced quorum overruled entries that had been committed here. They are kept in " + directory
+                        + ". Move that away once their requests have been sent again";
+    }
+
+    /** Shows a replica that is not running. */
+    void show(ReplicaStatus.Phase phase, @Nullable String problem) {
+        show(new ReplicaStatus(phase, ReplicaStatus.NO_LEADER, status.members(), status.appliedIndex(),
+                status.forcedQuorums(), problem));
+    }
+
+    void show(ReplicaStatus shown) {
+        ReplicaStatus before = status;
+        ReplicaStatus next = shown.problem() != null || loss == null
+                ? shown
+                : new ReplicaStatus(shown.phase(), shown.leader(), shown.members(), shown.appliedIndex(),
+                        shown.forcedQuorums(), loss);
+        status = next;
+        if (next.phase() == ReplicaStatus.Phase.REJOINING && !Objects.equals(next.problem(), before.problem())) {
+            LOG.info("The replica of group {} is not serving: {}", group, next.problem());
+        }
+        if (next.phase() == before.phase() && next.leader() == before.leader()
+                && next.members().equals(before.members())) {
+            return;
+        }
+        if (next.phase() == ReplicaStatus.Phase.LEADING && before.phase() != ReplicaStatus.Phase.LEADING) {
+            LOG.info("This node leads group {} on nodes {}", group, next.members());
+        }
+        machine.changed(next);
+    }
+}

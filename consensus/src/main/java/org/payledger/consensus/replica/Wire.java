@@ -1,0 +1,66 @@
+package org.payledger.consensus.replica;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Entry;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.MalformedException;
+
+/**
+ * The bytes between replicas: a version, the group, and then a {@link Request}, or the sender's lineage and a
+ * {@link Message}. Bytes beyond the known fields are ignored, so a later release can add some.
+ */
+final class Wire {
+    /** What arrives one way. A packet with no message only tells a replica that it has been overruled. */
+    record Packet(Lineage lineage, @Nullable Message message) {}
+
+    static final Codec<Lineage> LINEAGES = Codec.of(Lineage.class);
+    static final Codec<Request.Answer> ANSWERS = Codec.of(Request.Answer.class);
+    private static final int VERSION = 2;
+    private static final Codec<Packet> PACKETS = Codec.of(Packet.class);
+    private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+
+    private Wire() {}
+
+    static byte[] encode(int group, Lineage lineage, @Nullable Message message) {
+        int bytes = 128;
+        if (message instanceof Message.Append append) {
+            for (Entry entry : append.entries())
+                bytes += entry.data().length + 48;
+        }
+        Encoder out = begin(group, bytes);
+        PACKETS.write(out, new Packet(lineage, message));
+        return out.take();
+    }
+
+    static byte[] encode(int group, Request request) {
+        Encoder out = begin(group, 64);
+        REQUESTS.write(out, request);
+        return out.take();
+    }
+
+    /** Reads the start of anything that arrives. */
+    static int group(Decoder in) {
+        int version = in.readByte();
+        if (version != VERSION) throw new MalformedException("consensus format " + version + " is not " + VERSION);
+        return in.readInt();
+    }
+
+    static Packet packet(Decoder in) {
+        return PACKETS.read(in);
+    }
+
+    static Request request(Decoder in) {
+        return REQUESTS.read(in);
+    }
+
+    private static Encoder begin(int group, int capacity) {
+        Encoder out = new Encoder(capacity);
+        out.writeByte(VERSION);
+        out.writeInt(group);
+        return out;
+    }
+}

@@ -1,0 +1,145 @@
+package org.payledger.consensus.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Drives bare cores by a scheduler that no real network resembles: it splits the group at will, holds messages for any
+ * time, repeats them, and puts a minority of disks back. Run more with {@code -Dseeds=N -Dseed=FIRST}.
+ */
+class AdversaryTest {
+    private static final int STEPS = 150;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void noScheduleBreaksAnInvariant(int voters) {
+        long first = Long.getLong("seed", 0);
+        int seeds = Integer.getInteger("seeds", 500);
+        long commits = 0;
+        for (long seed = first; seed < first + seeds; seed++) {
+            try {
+                commits += new Adversary(seed, voters).play();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + " of " + voters + " voters: " + e.getMessage(), e);
+            }
+        }
+        assertThat(commits).as("entries committed").isGreaterThan(5L * seeds);
+    }
+
+    private static final class Adversary {
+        private final SplittableRandom random;
+        private final Bench group;
+        private final int voters;
+        private final int nodes;
+        private final boolean changesMembers;
+        private final List<Bench.Letter> held = new ArrayList<>();
+        private final Map<Integer, List<Bench.Image>> copies = new TreeMap<>();
+        private final Set<Integer> forgetful = new TreeSet<>();
+
+        Adversary(long seed, int voters) {
+            this.voters = voters;
+            random = new SplittableRandom(seed);
+            changesMembers = random.nextInt(3) == 0;
+            nodes = changesMembers ? voters + 1 : voters;
+            group = new Bench(seed, voters, nodes, random.nextBoolean());
+        }
+
+        long play() {
+            for (int step = 0; step < STEPS; step++) {
+                int node = random.nextInt(nodes);
+                List<Bench.Image> own = copies.computeIfAbsent(node, _ -> new ArrayList<>());
+                own.add(group.disk(node));
+                switch (random.nextInt(12)) {
+                    case 0, 1 -> stand(node);
+                    case 2, 3, 4, 5 -> lead();
+                    case 6 -> group.tick(node, random.nextInt(1, 8));
+                    case 7 -> group.start(node, group.disk(node),
+                            group.raft(node).trust() == Trust.SURE && random.nextInt(3) > 0);
+                    case 8 -> forget(node, own);
+                    case 9 -> replay();
+                    default -> exchange(node);
+                }
+                forgetful.removeIf(other -> group.raft(other).trust() == Trust.SURE);
+            }
+            return group.invariants.committed();
+        }
+
+        private void stand(int node) {
+            if (group.raft(node).log.members().voters().isEmpty()) return;
+            IntStream.range(0, nodes).forEach(group::losePatience);
+            group.canvass(node);
+            exchange(node);
+        }
+
+        /** Leaders that have been deposed without knowing it act too. */
+        private void lead() {
+            int[] leaders = IntStream.range(0, nodes).filter(group::leads).toArray();
+            if (leaders.length == 0) {
+                stand(random.nextInt(nodes));
+                return;
+            }
+            int node = leaders[random.nextInt(leaders.length)];
+            int other = random.nextInt(nodes);
+            switch (group.serves(node) ? random.nextInt(6) : 0) {
+                case 0 -> group.tick(node, 1);
+                case 1, 2 -> group.propose(node);
+                case 3 -> group.read(node);
+                case 4 -> group.act(node, leader -> change(leader, node, other));
+                default -> group.act(node, leader -> leader.handOver(other));
+            }
+            exchange(node);
+        }
+
+        private void change(Leader leader, int self, int other) {
+            Membership members = group.raft(self).log.members();
+            Membership next = random.nextBoolean() ? members.adding(other) : members.removing(other);
+            if (changesMembers && other != self && leader.mayChangeMembers() && next.voters().size() >= voters - 1) {
+                leader.changeMembers(next);
+            }
+        }
+
+        private void forget(int node, List<Bench.Image> own) {
+            if (!forgetful.contains(node) && forgetful.size() >= voters / 2) return;
+            forgetful.add(node);
+            group.start(node, random.nextInt(4) == 0 ? Bench.EMPTY : own.get(random.nextInt(own.size())), false);
+        }
+
+        private void replay() {
+            for (int count = random.nextInt(12); count > 0 && !held.isEmpty(); count--)
+                group.deliver(
+                        held.get(held.size() - 1 - random.nextInt(Math.min(held.size(), 1 << random.nextInt(9)))));
+        }
+
+        private Set<Integer> some(double share) {
+            return IntStream.range(0, nodes).filter(_ -> random.nextDouble() < share).boxed()
+                    .collect(Collectors.toCollection(TreeSet::new));
+        }
+
+        /** Lets a node and some others talk for a while, during which some disks stand still. */
+        private void exchange(int node) {
+            Set<Integer> reach = some(random.nextInt(4) == 0 ? 1 : 0.6);
+            reach.add(node);
+            Set<Integer> stalled = some(0.12);
+            for (int round = random.nextInt(1, 10); round > 0; round--) {
+                for (int other = 0; other < nodes; other++) {
+                    if (!stalled.contains(other)) group.sync(other);
+                }
+                for (Bench.Letter letter : group.take(_ -> true)) {
+                    held.add(letter);
+                    if (reach.contains(letter.from()) && reach.contains(letter.to())) group.deliver(letter);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package org.payledger.consensus.replica;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.StateMachine;
+import org.payledger.runtime.Loop;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.files.Disk;
+
+/** A state machine that lists its entries. Its checkpoints are files of a fixed number of lines, so most recur. */
+final class Diary implements StateMachine<Diary.Receipt> {
+    /** Whoever waits for an entry. */
+    interface Receipt {
+        void applied(Diary diary);
+
+        void abandoned();
+    }
+
+    static final int LINES_PER_FILE = 10;
+
+    /** Is thrown by the next entry, once. */
+    @Nullable
+    RuntimeException failure;
+    /** While it is set, no entry is ready. */
+    boolean stalled;
+    /** While it is set, checkpoints wait for it before they write. */
+    @Nullable
+    CompletableFuture<Void> gate;
+    Runnable wake = () -> {};
+    int restores;
+
+    private final Loop loop;
+    private final Consumer<Diary> onEntry;
+    private final Consumer<ReplicaStatus> onChange;
+    private final List<String> lines = new ArrayList<>();
+    /** The hash of each prefix, the empty one first. */
+    private final List<Long> hashes = new ArrayList<>(List.of(0L));
+
+    Diary(Loop loop, Consumer<Diary> onEntry, Consumer<ReplicaStatus> onChange) {
+        this.loop = loop;
+        this.onEntry = onEntry;
+        this.onChange = onChange;
+    }
+
+    List<String> lines() {
+        return lines;
+    }
+
+    long hash(int count) {
+        return hashes.get(count);
+    }
+
+    @Override
+    public long restore(@Nullable Path checkpoint) throws IOException {
+        restores++;
+        lines.clear();
+        hashes.subList(1, hashes.size()).clear();
+        if (checkpoint == null) return 0;
+        long index = 0;
+        for (Path file : Disk.list(checkpoint)) {
+            List<String> found = read(file);
+            if (file.endsWith("index")) index = Long.parseLong(found.getFirst());
+            else
+                found.forEach(this::add);
+        }
+        return index;
+    }
+
+    @Override
+    public boolean isReadyFor(long index, ByteBuffer entry, Runnable whenReady) {
+        wake = whenReady;
+        return !stalled;
+    }
+
+    @Override
+    public void apply(long index, ByteBuffer entry, @Nullable Receipt receipt) {
+        add(StandardCharsets.UTF_8.decode(entry).toString().strip());
+        RuntimeException planted = failure;
+        if (planted != null) {
+            failure = null;
+            if (receipt != null) receipt.abandoned();
+            throw planted;
+        }
+        onEntry.accept(this);
+        if (receipt != null) receipt.applied(this);
+    }
+
+    @Override
+    public CompletableFuture<?> checkpoint(long index, Path directory) {
+        List<String> captured = List.copyOf(lines);
+        CompletableFuture<Void> start = gate == null ? CompletableFuture.completedFuture(null) : gate;
+        return start.thenCompose(_ -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+            Files.createDirectories(directory);
+            for (int from = 0; from < captured.size(); from += LINES_PER_FILE) {
+                write(directory.resolve("lines-" + (1_000_000 + from)),
+                        captured.subList(from, Math.min(captured.size(), from + LINES_PER_FILE)));
+            }
+            write(directory.resolve("index"), List.of(Long.toString(index)));
+            return true;
+        }));
+    }
+
+    @Override
+    public void abandon(Receipt receipt) {
+        receipt.abandoned();
+    }
+
+    @Override
+    public void changed(ReplicaStatus status) {
+        onChange.accept(status);
+    }
+
+    static void write(Path file, List<String> content) throws IOException {
+        String text = String.join("\n", content);
+        Files.writeString(file, text + "\n" + text.hashCode());
+        Disk.sync(file);
+    }
+
+    private static List<String> read(Path file) throws IOException {
+        String text = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1);
+        String content = text.substring(0, Math.max(0, text.lastIndexOf('\n')));
+        if (!text.equals(content + "\n" + content.hashCode())) throw new DamagedStore(file, "it fails its checksum");
+        return content.lines().toList();
+    }
+
+    private void add(String line) {
+        lines.add(line);
+        hashes.add(hashes.getLast() * 1_000_003 + line.hashCode());
+    }
+}

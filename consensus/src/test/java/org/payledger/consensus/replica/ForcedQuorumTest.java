@@ -1,0 +1,137 @@
+package org.payledger.consensus.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.consensus.Consensus;
+import org.payledger.storage.files.Disk;
+
+/** An operator's order to go on with one replica. */
+class ForcedQuorumTest {
+    @Test
+    void theLastReplicaGoesOnAndWhatItOverrulesIsSetAsideAndReported() throws IOException {
+        Group group = Group.started(3);
+        group.losePower(0);
+        group.write(30);
+        group.runFor(1_000);
+        group.losePower(1, 2);
+        group.start(0);
+        group.awaitProblem(0, "waits to hear from nodes [1, 2]");
+        group.order(0);
+        group.write(2);
+        assertThat(group.status(0).forcedQuorums()).isOne();
+        group.machine(1).disk().erase();
+        for (int node : List.of(1, 2)) {
+            group.start(node);
+            group.await(group.replica(0).addMember(node));
+        }
+        group.awaitAgreement();
+        group.awaitProblem(2, "are kept in /data/set-aside/group-7-lost-1");
+        assertThat(group.status(1).problem()).isNull();
+
+        // The operator can open what was set aside, and finds every entry.
+        group.kill(0, 1, 2);
+        Disk.deleteTree(group.data(2).resolve("group-7"));
+        Files.move(group.data(2).resolve("set-aside/group-7-lost-1"), group.data(2).resolve("group-7"));
+        group.start(2);
+        group.await("the old entries", () -> group.node(2).diary().lines().size() == 33);
+    }
+
+    @Test
+    void anOverruledReplicaOfAGroupThatHasMovedAwayIsSetAsideToo() throws IOException {
+        Group group = Group.started(3);
+        group.kill(1, 2);
+        group.runFor(2_000);
+        group.order(0);
+        group.await("the order", () -> group.status(0).forcedQuorums() == 1);
+        group.lost = letter -> letter.from() == 1;
+        group.start(1);
+        group.await(group.node(1).consensus().delete(Group.NUMBER));
+        assertThat(Disk.list(group.data(1).resolve("set-aside"))).hasSize(1);
+    }
+
+    @Test
+    void anOrderThatWasLeftOnAStoppedNodeLapses() {
+        Group group = Group.started(3);
+        group.kill(0, 1, 2);
+        group.order(0);
+        group.start(1);
+        group.start(2);
+        group.write(30);
+        group.runFor(Consensus.ORDER_LIFE.toMillis());
+        group.kill(1, 2);
+        group.start(0);
+        group.assertNoLeader();
+        group.startAll();
+        group.awaitAgreement();
+        assertThat(group.node(0).diary().lines()).hasSize(33);
+    }
+
+    @Test
+    void anOrderIsDeclinedForGoodWhileThereIsALeader() {
+        Group group = Group.started(3);
+        int stopped = group.followers().getFirst();
+        group.kill(stopped);
+        group.hint.forEach(group::order);
+        group.start(stopped);
+        group.runFor(1_000);
+        group.kill(group.leader(), group.followers().getLast());
+        group.assertNoLeader();
+    }
+
+    @Test
+    void anOrderIsDeclinedIfAPeerHasMoreOfTheLog() {
+        Group group = Group.started(5);
+        group.kill(0);
+        group.write(3);
+        group.awaitAgreement();
+        group.kill(2, 3, 4);
+        group.start(0);
+        group.lost = _ -> true;
+        group.runFor(2_000);
+        group.order(0);
+        group.assertNoLeader();
+        group.order(1);
+        assertThat(group.leader()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 400, 1_000, 2_900, 3_200, 3_500, 6_000})
+    void ofTwoSurvivorsThatBothHaveTheOrderOneTakesTheGroup(int apartMillis) {
+        for (int first : List.of(0, 1)) {
+            Group group = Group.started(5);
+            group.kill(2, 3, 4);
+            group.runFor(2_000);
+            Set<Integer> led = new TreeSet<>();
+            group.scheduler.checkAfterEachEvent(() -> led.addAll(group.leaders()));
+            group.order(first);
+            group.runFor(apartMillis);
+            group.order(1 - first);
+            group.runFor(20_000);
+            assertThat(led).hasSize(1);
+        }
+    }
+
+    @Test
+    void ofTwoQuorumsThatWereForcedApartOneGivesWayWhenTheyMeet() throws IOException {
+        Group group = Group.started(5);
+        group.kill(2, 3, 4);
+        group.simulation.network().cut(0, 1);
+        group.runFor(2_000);
+        group.order(0);
+        group.order(1);
+        group.await("both", () -> group.leaders().size() == 2);
+        group.simulation.network().heal();
+        group.replica(0).addMember(1);
+        group.runFor(10_000);
+        assertThat(group.leaders()).hasSize(1);
+        assertThat(group.directory(1 - group.leader()).setAsideWithLoss()).isPresent();
+    }
+}

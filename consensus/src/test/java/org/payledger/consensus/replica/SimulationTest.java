@@ -1,0 +1,30 @@
+package org.payledger.consensus.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole replicas under random faults. Run more with {@code -Dseeds=N -Dseed=FIRST}. */
+class SimulationTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void everyPromiseHoldsAndTheGroupRecovers(int size) {
+        long first = Long.getLong("seed", 0);
+        for (long seed = first; seed < first + Integer.getInteger("seeds", 60); seed++) {
+            try {
+                new Storm(seed, size).run();
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + " of " + size + " replicas: " + e.getMessage(), e);
+            }
+        }
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 0; seed < 5; seed++)
+            assertThat(new Storm(seed, 3).run()).isEqualTo(new Storm(seed, 3).run());
+        assertThat(new Storm(0, 3).run()).isNotEqualTo(new Storm(1, 3).run());
+    }
+}

@@ -1,0 +1,26 @@
+package org.payledger.server.node;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+
+/** What replicas need to know of the real machine, to tell a restart of the process from anything worse. */
+final class ThisMachine {
+    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+    private ThisMachine() {}
+
+    /** Where the kernel does not name its boot, the start of the first process does. */
+    static String bootId() throws IOException {
+        return Files.isReadable(BOOT_ID)
+                ? Files.readString(BOOT_ID)
+                : ProcessHandle.of(1).flatMap(first -> first.info().startInstant()).toString();
+    }
+
+    /** When this process started, by {@link System#nanoTime}. */
+    static long startedAtNanos() {
+        return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getRuntimeMXBean().getUptime());
+    }
+}
