@@ -141,6 +141,8 @@ public record Checkpoints(Path directory) {
             for (Path folder : paths.filter(Files::isDirectory).sorted().toList())
                 Disk.sync(folder);
         }
+        // An earlier run may have made the directory, and stopped before it synced its name.
+        Disk.sync(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
         FORMAT.write(staged.resolve(MANIFEST), manifest.encode());
         Files.move(staged, directoryOf(manifest.index()), StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(directory);

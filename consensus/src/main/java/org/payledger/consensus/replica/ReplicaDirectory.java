@@ -138,6 +138,14 @@ public final class ReplicaDirectory {
         Disk.deleteTree(root);
     }
 
+    /** An earlier run may have made or renamed a directory, and stopped before it synced the name. */
+    void syncNames() throws IOException {
+        Disk.sync(root);
+        Path groups = Objects.requireNonNull(root.toAbsolutePath().getParent());
+        Disk.sync(groups);
+        Disk.sync(Objects.requireNonNullElse(groups.getParent(), groups));
+    }
+
     boolean hasLog() throws IOException {
         try {
             return Files.readAttributes(log(), BasicFileAttributes.class).isDirectory();

@@ -30,6 +30,7 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
     static ReplicaFiles open(Site site) throws IOException {
         ReplicaDirectory directory = site.directory();
         if (!directory.hasLog()) throw new Halt(Halt.Remedy.REBUILD, "its disk is empty");
+        directory.syncNames();
         var earlier = new EarlierFiles();
         Log log = Log.open(directory.log(), Math.clamp(site.options().checkpointLogBytes() / 8, 16 << 10, 16 << 20),
                 earlier);
