@@ -948,7 +948,7 @@ components:
                   type: object
                   required: [kind, node, shard, subject, detail]
                   properties:
-                    kind: {enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable]}
+                    kind: {enum: [unbalanced, balance, chain, disagreement, rights, key, unreadable, divergence, state]}
                     node: {type: integer}
                     shard: {type: integer}
                     subject: {type: string}

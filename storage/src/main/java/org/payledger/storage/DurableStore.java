@@ -39,6 +39,9 @@ public interface DurableStore extends Store, AutoCloseable {
     /** The state as it is now, for another thread to read. Cheap. Close it soon: it pins memory and files. */
     StoreView view();
 
+    /** A check of every file that the store uses, or would open after a restart, for another thread to run. Cheap. */
+    FileCheck checkFiles();
+
     /**
      * Whether background work is falling behind, so that new work should be refused. Writes are still accepted, and
      * block only if they keep coming. Any thread may ask.

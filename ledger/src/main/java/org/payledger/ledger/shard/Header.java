@@ -77,6 +77,11 @@ public final class Header {
         return CODEC.read(in);
     }
 
+    /** A claim earlier than this time is forgotten, and may have left the store with its result. */
+    public static long keyHorizon(StoreReader store, LedgerRules rules) {
+        return new Ageing(rules, readAgeing(store)).horizon(read(store).clock());
+    }
+
     private static Ageing.Stored readAgeing(StoreReader store) {
         byte[] bytes = store.get(Table.REGISTERS, RowKeys.HEADER);
         if (bytes == null) return Ageing.Stored.NONE;

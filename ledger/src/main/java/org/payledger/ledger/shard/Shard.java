@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -33,9 +34,8 @@ import org.payledger.ledger.store.Store;
  */
 public final class Shard {
     private static final int DEBTORS_PER_SWEEP = 200;
+    private static final int MAX_CUTS = 512;
     private static final byte[] NO_REPLY = new byte[0];
-
-    private record Cut(long time, Runnable action) {}
 
     private final Store store;
     private final long keyLifeMicros;
@@ -64,7 +64,7 @@ public final class Shard {
     private final Lookahead lookahead;
     private final Encoder replies = new Encoder(1 << 12);
     private final Resends resends = new Resends();
-    private @Nullable Cut cut;
+    private final TreeMap<Long, Runnable> cuts = new TreeMap<>();
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store store) {
@@ -175,13 +175,15 @@ public final class Shard {
 
     /**
      * Runs an action, on this replica only, at the last moment when its store holds nothing later than a time. Such
-     * states of all shards together are a consistent ledger. It replaces any earlier request.
+     * states of all shards together are a consistent ledger. It replaces an earlier request for the same time. Of too
+     * many requests, the latest time's is dropped.
      *
      * @return false if that moment has passed
      */
     public boolean cutAt(long timeMicros, Runnable action) {
         if (header.clock > timeMicros) return false;
-        cut = new Cut(timeMicros, action);
+        cuts.put(timeMicros, action);
+        if (cuts.size() > MAX_CUTS) cuts.pollLastEntry();
         return true;
     }
 
@@ -189,10 +191,9 @@ public final class Shard {
         // Saving here too keeps the stored totals, and so each seal, the same on replicas that make no cut.
         book.save();
         journal.endRun();
-        if (cut != null && time > cut.time) {
+        while (!cuts.isEmpty() && time > cuts.firstKey()) {
             header.save();
-            cut.action.run();
-            cut = null;
+            cuts.pollFirstEntry().getValue().run();
         }
     }
 

@@ -2,11 +2,13 @@ package org.payledger.server.audit;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -27,6 +29,8 @@ public final class Auditor implements AutoCloseable {
     private static final Duration COMPARISON = Duration.ofSeconds(5);
     /** Of each round, for all of the node's replicas: 2% of one core. */
     private static final Duration SCRUB_BUDGET = Duration.ofMillis(20);
+    /** Of each comparison, for all of them: at most 2% of one core. */
+    private static final Duration ROWS_BUDGET = Duration.ofMillis(100);
 
     private final Site site;
     private final Peers peers;
@@ -83,18 +87,25 @@ public final class Auditor implements AutoCloseable {
                 long takenNanos = System.nanoTime();
                 watch(shard).round(site.view(shard).join(), takenNanos, SCRUB_BUDGET.toNanos() / shards.size());
             } catch (CompletionException | Unchecked notCaughtUp) {
-                watch(shard).close();
+                watch(shard).interrupt();
+            } catch (CancellationException | UncheckedIOException e) {
+                // The store was closed, or a file could not be opened. Neither says that the books are wrong.
+                LOG.warn("Could not audit shard {}: {}", shard, e.toString());
+                watch(shard).interrupt();
+                watch(shard).restartScrub();
             } catch (DamagedStore damage) {
                 LOG.error("The audit found shard {} damaged", shard, damage);
                 site.halt(shard, damage);
                 forget(shard);
             } catch (RuntimeException e) {
-                watch(shard).close();
                 watch(shard).findings().add(Finding.Kind.UNREADABLE, "the store", "stopped the audit: " + e);
+                watch(shard).interrupt();
             }
         }
-        for (Finding finding : status().findings()) {
-            if (logged.add(finding.kind() + " " + finding.shard() + " " + finding.subject())) {
+        List<Finding> findings = status().findings();
+        if (findings.isEmpty()) logged.clear();
+        for (Finding finding : findings) {
+            if (logged.add(finding.kind() + " " + finding.node() + " " + finding.shard() + " " + finding.subject())) {
                 LOG.atError().addKeyValue("shard", finding.shard()).log("Audit finding. {}", finding.sentence());
             }
         }
@@ -108,8 +119,11 @@ public final class Auditor implements AutoCloseable {
 
     private void compare() {
         watches.forEach((shard, watch) -> {
-            try (StoreView view = site.view(shard).join()) {
-                watch.compareWith(peers, view);
+            try {
+                try (StoreView view = site.view(shard).join()) {
+                    watch.compareWith(peers, view);
+                }
+                watch.compareRows(peers, ROWS_BUDGET.dividedBy(Math.max(1, watches.size())));
             } catch (RuntimeException e) {
                 LOG.debug("Could not compare shard {} with its peers", shard, e);
             }

@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.security.SecureRandom;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +19,8 @@ final class Desk implements AutoCloseable {
     private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     private static final ThreadFactory FACTORY = Thread.ofPlatform().name("verify-", 0).daemon().factory();
 
+    private static final Codec<Question.Held> HELD = Codec.of(Question.Held.class);
+
     private record Part(long job, int shard) {}
 
     private final Site site;
@@ -27,7 +30,10 @@ final class Desk implements AutoCloseable {
     // Steps wait for other nodes' answers, so the two must not share threads.
     private final ExecutorService steps = Executors.newFixedThreadPool(THREADS, FACTORY);
     private final ExecutorService matches = Executors.newFixedThreadPool(THREADS, FACTORY);
+    // A scan may first wait for its replica's clock, and then takes the processor for longer than a virtual thread should.
+    private final ExecutorService scans = Executors.newCachedThreadPool(FACTORY);
     private final ExecutorService answers = Executors.newVirtualThreadPerTaskExecutor();
+    private final HeldViews views;
     private @Nullable Verification latest;
 
     /** What an inspection finds is added to the replica's own findings. */
@@ -35,9 +41,14 @@ final class Desk implements AutoCloseable {
         this.site = site;
         this.peers = peers;
         this.replicaFindings = replicaFindings;
+        views = new HeldViews(site);
         peers.network().serve(Service.AUDIT, (_, request, responder) -> {
             Question question = Peers.QUESTIONS.decode(request);
-            ExecutorService threads = question instanceof Question.Claims ? matches : answers;
+            ExecutorService threads = switch (question) {
+                case Question.Claims _ -> matches;
+                case Question.Rows _ -> scans;
+                default -> answers;
+            };
             if (threads.isShutdown()) {
                 responder.refuse("the node is stopping");
                 return;
@@ -69,7 +80,9 @@ final class Desk implements AutoCloseable {
     public void close() {
         steps.shutdown();
         matches.shutdown();
+        scans.shutdown();
         answers.shutdown();
+        views.releaseAll();
     }
 
     private byte[] answer(Question question) {
@@ -82,7 +95,7 @@ final class Desk implements AutoCloseable {
             case Question.Inspect(long job, int shard) -> {
                 if (!site.localShards().contains(shard)) throw new Unchecked("the replica has not been started");
                 yield progress(shard, inspections.computeIfAbsent(new Part(job, shard), _ -> {
-                    Inspection inspection = new Inspection(site, peers, job, replicaFindings.apply(shard).fresh());
+                    Inspection inspection = new Inspection(site, peers, job, replicaFindings.apply(shard));
                     inspection.inspect(steps);
                     return inspection;
                 }));
@@ -96,11 +109,28 @@ final class Desk implements AutoCloseable {
                 inspection(job, shard).match(resultKeys);
                 yield progress(shard, inspection(job, shard));
             }
-            case Question.Conclude(long job, int shard) -> {
-                inspection(job, shard).conclude();
+            case Question.Conclude(long job, int shard, long keyHorizon) -> {
+                inspection(job, shard).conclude(keyHorizon);
                 yield progress(shard, inspection(job, shard));
             }
             case Question.Report(long job) -> report(job);
+            case Question.Hold(int shard, long time) -> HELD.encode(new Question.Held(views.hold(shard, time)));
+            case Question.Rows rows -> Codec.of(RowRange.Summary.class).encode(views.read(rows.shard(), rows.time(),
+                    view -> rows.range().summarize(view, site.rules(), rows.countExpired(), rows.eachRow())));
+            case Question.Release(int shard, long time) -> {
+                views.release(shard, time);
+                yield HELD.encode(new Question.Held(true));
+            }
+            case Question.CompareRows(long job, int shard) -> {
+                inspection(job, shard).compareRows(steps);
+                yield progress(shard, inspection(job, shard));
+            }
+            case Question.Settle(long job, int shard) -> {
+                byte[] last = progress(shard, inspection(job, shard));
+                replicaFindings.apply(shard).clearUnconfirmed(inspection(job, shard).mark(),
+                        EnumSet.allOf(Finding.Kind.class));
+                yield last;
+            }
         };
     }
 
@@ -112,8 +142,8 @@ final class Desk implements AutoCloseable {
 
     private byte[] progress(int shard, Inspection inspection) {
         Inspection.Progress progress = inspection.progress();
-        replicaFindings.apply(shard).addAll(
-                progress.findings().stream().filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT).toList());
+        progress.findings().stream().filter(finding -> finding.kind() != Finding.Kind.DISAGREEMENT)
+                .forEach(replicaFindings.apply(shard)::add);
         return Codec.of(Inspection.Progress.class).encode(progress);
     }
 

@@ -20,7 +20,11 @@ public record Finding(Kind kind, int node, int shard, String subject, String det
         /** No key accounts for a transaction that needs one. */
         KEY,
         /** A record, row or file cannot be read. */
-        UNREADABLE
+        UNREADABLE,
+        /** Two replicas' rows differ. */
+        DIVERGENCE,
+        /** An account's kind, or what has happened to a transaction, is not stored as the journal has it. */
+        STATE
     }
 
     public String sentence() {

@@ -3,25 +3,42 @@ package org.payledger.server.audit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Recorded;
 
-/** Collects one replica's findings: the latest for each kind and subject, and a bounded number of each kind. */
+/**
+ * Collects what one replica's audit finds: the latest finding for each kind, node and subject, and a bounded number of
+ * each kind. Thread-safe.
+ */
 final class Findings {
-    private static final int MAX_PER_KIND = 25;
+    static final int MAX_PER_KIND = 25;
 
-    private record Topic(Finding.Kind kind, String subject) {}
+    private record Topic(Finding.Kind kind, int node, String subject) {}
+
+    /** @param report the number of the latest report of it */
+    private record Found(Finding finding, long report) {}
 
     private final int node;
     private final int shard;
     private final Ids ids;
-    private final Map<Topic, Finding> found = new LinkedHashMap<>();
-    private final int[] counts = new int[Finding.Kind.values().length];
+    private final @Nullable Findings earlier;
+    /** The least lately reported comes first. */
+    private final Map<Topic, Found> found = new LinkedHashMap<>();
+    private final AtomicIntegerArray counts = new AtomicIntegerArray(Finding.Kind.values().length);
+    private long reports;
 
     Findings(int node, int shard, Ids ids) {
+        this(node, shard, ids, null);
+    }
+
+    private Findings(int node, int shard, Ids ids, @Nullable Findings earlier) {
         this.node = node;
         this.shard = shard;
         this.ids = ids;
+        this.earlier = earlier;
     }
 
     int shard() {
@@ -30,31 +47,57 @@ final class Findings {
 
     /** An empty collector for the same replica. */
     Findings fresh() {
-        return new Findings(node, shard, ids);
+        return new Findings(node, shard, ids, this);
+    }
+
+    String subjectOf(Recorded recorded) {
+        return "transaction " + ids.format(recorded) + " at position " + recorded.position();
     }
 
     void addTransaction(Finding.Kind kind, Recorded recorded, String detail) {
-        add(kind, "transaction " + ids.format(recorded) + " at position " + recorded.position(), detail);
+        add(kind, subjectOf(recorded), detail);
     }
 
     void addAccount(Finding.Kind kind, String account, String detail) {
         add(kind, "account " + account, detail);
     }
 
-    synchronized void add(Finding.Kind kind, String subject, String detail) {
-        Topic topic = new Topic(kind, subject);
-        if (!found.containsKey(topic)) {
-            if (counts[kind.ordinal()] == MAX_PER_KIND) return;
-            counts[kind.ordinal()]++;
-        }
-        found.put(topic, new Finding(kind, node, shard, subject, detail));
+    void add(Finding.Kind kind, String subject, String detail) {
+        add(new Finding(kind, node, shard, subject, detail));
     }
 
-    void addAll(List<Finding> findings) {
-        findings.forEach(finding -> add(finding.kind(), finding.subject(), finding.detail()));
+    /** When a kind is full its oldest finding goes, so that a check which finds something never looks clean. */
+    synchronized void add(Finding finding) {
+        Finding.Kind kind = finding.kind();
+        Topic topic = new Topic(kind, finding.node(), finding.subject());
+        if (found.remove(topic) == null) {
+            if (counts.get(kind.ordinal()) < MAX_PER_KIND) counts.incrementAndGet(kind.ordinal());
+            else
+                found.remove(found.keySet().stream().filter(old -> old.kind == kind).findFirst().orElseThrow());
+        }
+        found.put(topic, new Found(finding, ++reports));
+    }
+
+    /** Whether this collector, or the one that it is a fresh copy of, has a finding of a kind. */
+    boolean hasHad(Finding.Kind kind) {
+        return counts.get(kind.ordinal()) > 0 || (earlier != null && earlier.hasHad(kind));
+    }
+
+    /** To be taken when a check begins. */
+    synchronized long mark() {
+        return reports;
+    }
+
+    /** Drops the findings of some kinds that a complete check, which began at a mark, did not report again. */
+    synchronized void clearUnconfirmed(long mark, Set<Finding.Kind> kinds) {
+        found.values().removeIf(old -> {
+            boolean gone = old.report <= mark && kinds.contains(old.finding.kind());
+            if (gone) counts.decrementAndGet(old.finding.kind().ordinal());
+            return gone;
+        });
     }
 
     synchronized List<Finding> all() {
-        return List.copyOf(found.values());
+        return found.values().stream().map(Found::finding).toList();
     }
 }

@@ -3,9 +3,10 @@ package org.payledger.server.audit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.payledger.storage.StoreView;
 /** One replica's part in a verification. Its steps run one after another, each started by a question. */
 final class Inspection {
     private static final Duration VIEW_LIFE = Duration.ofMillis(500);
+    /** Long beside the wait for its time, in which the replicas rest. */
+    private static final Duration COMPARISON_STEP = Duration.ofSeconds(2);
     private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     /** Work stops when nobody has asked after it for this long. */
@@ -25,10 +28,11 @@ final class Inspection {
     /**
      * @param busy whether the last step asked for is still running
      * @param keys how many keyed transactions it has to account for
+     * @param keyHorizon the time before which its claims may have gone, as of its latest view
      * @param uncompared the nodes whose replicas did not answer this one
      * @param failure why the check could not be completed
      */
-    record Progress(boolean busy, long records, long accounts, long keys, List<Finding> findings,
+    record Progress(boolean busy, long records, long accounts, long keys, long keyHorizon, List<Finding> findings,
             List<Integer> uncompared, @Nullable String failure) {}
 
     private final Site site;
@@ -36,8 +40,10 @@ final class Inspection {
     private final long job;
     private final Findings findings;
     private final int shard;
-    private final List<Integer> uncompared = new CopyOnWriteArrayList<>();
+    private final long mark;
+    private final Set<Integer> uncompared = new ConcurrentSkipListSet<>();
     private volatile KeyCheck keys = new KeyCheck(Long.MAX_VALUE);
+    private volatile long keyHorizon;
     private volatile boolean busy;
     private volatile long records;
     private volatile long accounts;
@@ -46,18 +52,25 @@ final class Inspection {
     /** No view may be earlier than one already used. */
     private volatile long leastClock;
 
-    Inspection(Site site, Peers peers, long job, Findings findings) {
+    /** @param known what the replica's audit has found so far */
+    Inspection(Site site, Peers peers, long job, Findings known) {
         this.site = site;
         this.peers = peers;
         this.job = job;
-        this.findings = findings;
-        this.shard = findings.shard();
+        findings = known.fresh();
+        shard = known.shard();
+        mark = known.mark();
+    }
+
+    /** Where the replica's own findings stood when this began. */
+    long mark() {
+        return mark;
     }
 
     Progress progress() {
         askedNanos = System.nanoTime();
         boolean running = busy;
-        return new Progress(running, records, accounts, running ? 0 : keys.keyed(), findings.all(),
+        return new Progress(running, records, accounts, running ? 0 : keys.keyed(), keyHorizon, findings.all(),
                 List.copyOf(uncompared), failure);
     }
 
@@ -67,9 +80,11 @@ final class Inspection {
 
     void inspect(Executor workers) {
         start(workers, () -> {
-            keys = new KeyCheck(catchUp() - site.rules().retentionMicros());
+            catchUp();
+            view().close();
+            keys = new KeyCheck(surelyRetainedAfter(keyHorizon));
             Rights rights = new Rights(site, findings, true);
-            Pass pass = new Pass(findings, rights, keys::observe);
+            Pass pass = new Pass(findings, rights, site.checkFiles(shard).join(), keys::observe);
             for (boolean complete = false; !complete;) {
                 Courtesy step = new Courtesy();
                 try (StoreView view = view()) {
@@ -83,6 +98,16 @@ final class Inspection {
                 compareWithPeers(view, pass.broken());
             }
             rights.await();
+        });
+    }
+
+    void compareRows(Executor workers) {
+        start(workers, () -> {
+            RowComparison comparison = new RowComparison(site, peers, findings);
+            while (!comparison.advance(COMPARISON_STEP)) {
+                if (abandoned()) throw new Unchecked("it was stopped");
+            }
+            uncompared.addAll(comparison.uncompared());
         });
     }
 
@@ -112,10 +137,18 @@ final class Inspection {
         }
     }
 
-    void conclude() {
+    void conclude(long latestHorizon) {
         try (StoreView view = view()) {
-            keys.conclude(view, Header.read(view).clock() - site.rules().retentionMicros(), findings);
+            keys.conclude(view, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings);
         }
+    }
+
+    /**
+     * A transaction comes at most a window after its claim. The horizon is behind the date by all the time that the
+     * shard was off, so keys that outlive their retention by the calendar are checked too.
+     */
+    private long surelyRetainedAfter(long horizon) {
+        return horizon + site.rules().windowMicros();
     }
 
     private void compareWithPeers(StoreView view, List<JournalReader.Stretch> broken) {
@@ -145,10 +178,9 @@ final class Inspection {
         });
     }
 
-    /** Makes later views hold everything that the shard has committed so far. Returns its time. */
-    private long catchUp() {
+    /** Makes later views hold everything that the shard has committed so far. */
+    private void catchUp() {
         leastClock = site.ask(gateway -> gateway.status(shard)).join().clock();
-        return leastClock;
     }
 
     private StoreView view() {
@@ -160,6 +192,7 @@ final class Inspection {
                 long clock = Header.read(view).clock();
                 if (clock >= leastClock) {
                     leastClock = clock;
+                    keyHorizon = Header.keyHorizon(view, site.rules());
                     return view;
                 }
                 view.close();

@@ -5,7 +5,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Added;
 import org.payledger.ledger.codec.Codec;
@@ -32,7 +32,7 @@ final class JournalReader {
     private record Head(long time, Cause cause, @Added long keyPrefix) {}
 
     private final Findings findings;
-    private final Consumer<Recorded> observer;
+    private final BiConsumer<StoreReader, Recorded> observer;
     private final MessageDigest run = Hashes.sha256();
     private final List<Stretch> broken = new ArrayList<>();
     private long position;
@@ -42,7 +42,7 @@ final class JournalReader {
     private boolean inRun;
 
     /** Starts at the beginning, and shows every transaction to the observer. */
-    JournalReader(Findings findings, Consumer<Recorded> observer) {
+    JournalReader(Findings findings, BiConsumer<StoreReader, Recorded> observer) {
         this.findings = findings;
         this.observer = observer;
         this.chain = new byte[run.getDigestLength()];
@@ -50,7 +50,7 @@ final class JournalReader {
 
     /** Starts at the end of a view, taking what came before on trust. */
     JournalReader(Findings findings, StoreReader view) {
-        this(findings, _ -> {});
+        this(findings, (_, _) -> {});
         chain = Header.read(view).chain();
         position = view.lastPosition();
         vouchedPosition = position;
@@ -159,7 +159,7 @@ final class JournalReader {
             sink.add(entry.account(), entry.currency(), Figure.LAST_POSITION,
                     entry.back() == 0 ? position : entry.back());
         }
-        observer.accept(recorded);
+        observer.accept(view, recorded);
     }
 
     /** Sums the amounts' halves apart, so that no values can wrap round to zero. */

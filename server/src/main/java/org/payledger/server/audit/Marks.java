@@ -19,7 +19,7 @@ final class Marks {
     /** After the account's id come a zero, a time and a position. */
     private static final int SUFFIX_BYTES = 1 + 8 + 6;
     /** A longer journal has about as many marks checked as one of this length. */
-    private static final long FULLY_CHECKED_RECORDS = 100_000;
+    static final long FULLY_CHECKED_RECORDS = 100_000;
 
     private final SplittableRandom random = new SplittableRandom();
     private final Findings findings;
@@ -40,7 +40,9 @@ final class Marks {
         }
         long position = RowKeys.positionOf(key);
         Exact stored = AccountRows.decode(BALANCE, account, value, findings);
-        if (stored != null && random.nextLong(view.lastPosition() + 1) < FULLY_CHECKED_RECORDS) {
+        // While a balance is known to be wrong nothing is left out, since this pass may clear that finding.
+        if (stored != null && (random.nextLong(view.lastPosition() + 1) < FULLY_CHECKED_RECORDS
+                || findings.hasHad(Finding.Kind.BALANCE))) {
             stored = compare(view, position, stored);
         }
         previousPosition = position;

@@ -12,10 +12,11 @@ import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.FileCheck;
 
 /**
- * Checks all of a replica, in steps that each use a new view, so that none is held for long. It reads the journal into
- * a {@link Sketch}; then each step reads the journal's new records and compares some slots' rows. If any slot differs,
+ * Checks all of a replica, in steps that each use a new view, so that none is held for long. It first tests the
+ * files' checksums. It reads the journal into a {@link Sketch}; then each step reads the journal's new records and compares some slots' rows. If any slot differs,
  * it reads the journal again, tallying only those slots' accounts, to name the ones that are wrong. A {@link Sweep}
  * of the other tables comes last.
  */
@@ -27,23 +28,30 @@ final class Pass {
     private final Findings findings;
     private final Rights rights;
     private final Sketch sketch = new Sketch(SlotMap.SLOTS);
+    private final FileCheck files;
     private final Sweep sweep;
     private final JournalReader first;
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);
     private final Tallies tallies = new Tallies();
     private @Nullable JournalReader second;
     private long seenPosition = -1;
+    private boolean filesChecked;
     private boolean balancesChecked;
     private long newRecords;
     private int nextSlot;
     private long accounts;
 
     /** The observer sees each transaction once. */
-    Pass(Findings findings, Rights rights, Consumer<Recorded> observer) {
+    Pass(Findings findings, Rights rights, FileCheck files, Consumer<Recorded> observer) {
         this.findings = findings;
         this.rights = rights;
-        this.sweep = new Sweep(findings);
-        this.first = new JournalReader(findings, observer);
+        this.files = files;
+        Sequels sequels = new Sequels(findings);
+        this.sweep = new Sweep(findings, sequels);
+        this.first = new JournalReader(findings, (view, recorded) -> {
+            sequels.checkRecord(view, recorded);
+            observer.accept(recorded);
+        });
     }
 
     long records() {
@@ -65,6 +73,8 @@ final class Pass {
 
     /** Works until about a deadline, by {@link System#nanoTime}. Returns whether the pass is complete. */
     boolean advance(StoreReader view, long deadlineNanos) {
+        filesChecked = filesChecked || files.advance(deadlineNanos);
+        if (!filesChecked) return false;
         newRecords = seenPosition < 0 ? 0 : view.lastPosition() - seenPosition;
         seenPosition = view.lastPosition();
         balancesChecked = balancesChecked || checkBalances(view, deadlineNanos);
@@ -78,7 +88,7 @@ final class Pass {
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
             limitSuspects();
-            second = new JournalReader(findings.fresh(), _ -> {});
+            second = new JournalReader(findings.fresh(), (_, _) -> {});
         }
         Figure.Sink suspectsOnly = (account, currency, figure, amount) -> {
             if (suspects.get(SlotMap.slotOf(account))) tallies.add(account, currency, figure, amount);

@@ -30,11 +30,38 @@ sealed interface Question {
     @Tag(5)
     record Claims(long job, int shard, byte[] resultKeys) implements Question {}
 
-    /** Says that every claim has been delivered. The final progress answers it. */
+    /**
+     * Says that every claim has been delivered. The final progress answers it.
+     *
+     * @param keyHorizon the latest of all shards'
+     */
     @Tag(6)
-    record Conclude(long job, int shard) implements Question {}
+    record Conclude(long job, int shard, long keyHorizon) implements Question {}
 
     /** Asks the node that runs a verification for a {@link VerifyRoutes.Lookup}. */
     @Tag(7)
     record Report(long job) implements Question {}
+
+    /** Has a replica keep a view as of a time that is about to come. {@link Held} answers it. */
+    @Tag(8)
+    record Hold(int shard, long time) implements Question {}
+
+    /** Asks for a {@link RowRange.Summary} of a held view. */
+    @Tag(9)
+    record Rows(int shard, long time, RowRange range, boolean countExpired, boolean eachRow) implements Question {}
+
+    /** Ends a {@link Hold}, and is answered like it. */
+    @Tag(10)
+    record Release(int shard, long time) implements Question {}
+
+    /** Has a replica begin to compare all the replicas' rows, and asks for its progress. */
+    @Tag(11)
+    record CompareRows(long job, int shard) implements Question {}
+
+    /** Says that everything was checked, so that older findings which were not repeated go. Progress answers it. */
+    @Tag(12)
+    record Settle(long job, int shard) implements Question {}
+
+    /** @param inTime false if the replica had already passed the time */
+    record Held(boolean inTime) {}
 }

@@ -54,7 +54,7 @@ final class Rights {
             // Reading the span of a busy merchant each second would cost more than the rest of its audit.
             if (home.links() == 0 || ask) checkHome(view, account, home, counters, ask);
         } else if (ask) {
-            ask(gateway -> gateway.home(account), home -> checkPart(account, counters, home.orElse(null)));
+            ask(gateway -> gateway.home(account), home -> checkPart(account, row, home.orElse(null)));
         }
     }
 
@@ -91,18 +91,21 @@ final class Rights {
         checkGiven(account, link.counters(), part.counters(), link.shard());
         Link.Frozen frozen = link.frozen();
         if (frozen != null && part.epoch() == link.epoch() && !frozen.sums().equals(part.sums())) {
-            findings.addAccount(Finding.Kind.BALANCE, account, "keeps a total of " + frozen.sums().balance()
+            report(account, "keeps a total of " + frozen.sums().balance()
                     + " for its retired sub-account on shard " + link.shard() + ", which has " + part.sums().balance());
         }
     }
 
-    private void checkPart(String account, Counters counters, @Nullable HomeView home) {
+    private void checkPart(String account, AccountRow row, @Nullable HomeView home) {
+        Counters counters = row.counters();
         if (home != null && home.shard() == findings.shard()) return;
         Link link = home == null
                 ? null
                 : home.links().stream().filter(any -> any.shard() == findings.shard()).findAny().orElse(null);
         if (home == null || link == null) {
             report(account, "has a sub-account here that its home does not list");
+        } else if (home.kind() != row.kind() || !home.currency().equals(row.currency())) {
+            report(account, "has a sub-account here of another kind or currency than its home");
         } else if (link.counters().era() == counters.era()) {
             checkGiven(account, counters, link.counters(), home.shard());
         }

@@ -3,11 +3,13 @@ package org.payledger.server.audit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
 
 /** What the audit needs from its node. Any thread that may block can call it. */
@@ -29,6 +31,15 @@ public interface Site {
 
     /** The local replica's state between two log entries. Fails unless it is caught up. */
     CompletableFuture<StoreView> view(int shard);
+
+    /**
+     * Has the local replica hand over its state at the last moment before its clock passes a time, which is the same
+     * state on every replica. The receiver must not block. Completes with false if that moment has passed.
+     */
+    CompletableFuture<Boolean> viewAt(int shard, long timeMicros, Consumer<StoreView> receiver);
+
+    /** A check of the files that the local replica uses, or would need to start again. */
+    CompletableFuture<FileCheck> checkFiles(int shard);
 
     /**
      * The account rows that the local store has replaced since the last call and up to a view's last position, or only

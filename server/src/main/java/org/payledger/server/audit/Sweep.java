@@ -1,22 +1,24 @@
 package org.payledger.server.audit;
 
 import java.util.ArrayDeque;
-import java.util.EnumSet;
+import java.util.List;
 import java.util.Queue;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
-/** Reads every table but the accounts', in steps. That makes the store test its checksums, and checks the marks. */
+/** Checks the marks and the transactions' states against the journal, in steps. */
 final class Sweep {
     private static final byte[] FIRST = {};
     private static final int ROWS_PER_CLOCK_READING = 16;
 
-    private final Queue<Table> tables = new ArrayDeque<>(EnumSet.complementOf(EnumSet.of(Table.ACCOUNTS)));
+    private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.MARKS, Table.STATES));
     private final Marks marks;
+    private final Sequels sequels;
     private byte[] cursor = FIRST;
     private long rows;
 
-    Sweep(Findings findings) {
+    Sweep(Findings findings, Sequels sequels) {
+        this.sequels = sequels;
         marks = new Marks(findings);
     }
 
@@ -38,6 +40,8 @@ final class Sweep {
                     return false;
                 }
                 if (ofMarks) marks.check(view, key, value);
+                else
+                    sequels.checkRow(view, key, value);
                 return true;
             });
             if (cursor.length > 0) return false;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.audit.Inspection.Progress;
 
-/** Runs one check of the whole ledger: an {@link Inspection} on every replica at once, and then the keys. */
+/** Runs one check of the whole ledger: an {@link Inspection} on every replica at once, their rows, and the keys. */
 final class Verification {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
@@ -77,8 +78,10 @@ final class Verification {
             List<Replica> replicas = IntStream.range(0, shards).boxed()
                     .flatMap(shard -> site.holders(shard).stream().map(node -> new Replica(shard, node))).toList();
             complete(replicas, replica -> new Question.Inspect(job, replica.shard()));
+            complete(oneOfEachShard(replicas), replica -> new Question.CompareRows(job, replica.shard()));
             stage = Stage.KEYS;
-            checkKeys(slots, shards, replicas);
+            checkKeys(slots, shards, oneOfEachShard(replicas));
+            if (report().unchecked().isEmpty()) askAll(replicas, replica -> new Question.Settle(job, replica.shard()));
         } catch (Unchecked e) {
             unchecked.add("The keys: " + e.getMessage() + ".");
         } catch (InterruptedException | RuntimeException e) {
@@ -88,24 +91,27 @@ final class Verification {
         }
     }
 
-    private void checkKeys(Optional<SlotMap> slots, int shards, List<Replica> replicas) throws InterruptedException {
+    private void checkKeys(Optional<SlotMap> slots, int shards, List<Replica> checkers) throws InterruptedException {
         Unchecked moving = new Unchecked("slots were moving between shards");
         SlotMap owners = slots.orElseThrow(() -> moving);
-        Map<Integer, List<Replica>> usable = replicas.stream().filter(this::wasRead)
-                .collect(Collectors.groupingBy(Replica::shard));
-        List<Replica> checkers = new ArrayList<>();
         for (int shard = 0; shard < shards; shard++) {
-            List<Replica> candidates = usable.get(shard);
-            if (candidates == null) throw new Unchecked("no replica of shard " + shard + " could be read");
-            // Successive verifications use different replicas, and one verification spreads over the nodes.
-            checkers.add(candidates.get(Math.floorMod(job + shard, candidates.size())));
+            if (shard == checkers.size() || checkers.get(shard).shard() != shard)
+                throw new Unchecked("no replica of shard " + shard + " could be read");
         }
         List<Integer> nodes = checkers.stream().map(Replica::node).toList();
         complete(checkers, replica -> new Question.SendClaims(job, replica.shard(), owners, nodes));
         if (!checkers.stream().allMatch(this::wasRead))
             throw new Unchecked("a replica failed while sending its claims");
         if (!site.settledSlots().equals(slots)) throw moving;
-        complete(checkers, replica -> new Question.Conclude(job, replica.shard()));
+        long horizon = progress.values().stream().mapToLong(Progress::keyHorizon).max().orElseThrow();
+        complete(checkers, replica -> new Question.Conclude(job, replica.shard(), horizon));
+    }
+
+    /** Of those that could be read. Successive verifications use different ones, and each spreads over the nodes. */
+    private List<Replica> oneOfEachShard(List<Replica> replicas) {
+        return replicas.stream().filter(this::wasRead)
+                .collect(Collectors.groupingBy(Replica::shard, TreeMap::new, Collectors.toList())).values().stream()
+                .map(usable -> usable.get(Math.floorMod(job + usable.getFirst().shard(), usable.size()))).toList();
     }
 
     private boolean wasRead(Replica replica) {
@@ -133,7 +139,7 @@ final class Verification {
 
     private Progress failed(Replica replica, Throwable failure) {
         Progress last = progress.get(replica);
-        return new Progress(false, 0, 0, 0, last == null ? List.of() : last.findings(), List.of(),
+        return new Progress(false, 0, 0, 0, Long.MIN_VALUE, last == null ? List.of() : last.findings(), List.of(),
                 Unchecked.reason(failure));
     }
 

@@ -2,6 +2,7 @@ package org.payledger.server.audit;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +25,21 @@ final class Watch implements AutoCloseable {
     /** How much faster the scrub works while it is looking for an account that it knows to be wrong. */
     private static final int SUSPICION_FACTOR = 10;
 
+    /** What a scrub checks in full, and so may clear. */
+    private static final Set<Finding.Kind> SCRUBBED = Set.of(Finding.Kind.UNBALANCED, Finding.Kind.BALANCE,
+            Finding.Kind.CHAIN, Finding.Kind.UNREADABLE, Finding.Kind.STATE);
+
     private final Site site;
     private final Findings findings;
     private final Rights rights;
     private final Meters meters;
+    private final PeerWatch rows;
 
     // Only on the audit's thread.
     private @Nullable JournalReader tail;
     private @Nullable Interval interval;
     private @Nullable Pass scrub;
+    private long scrubMark;
     private long scrubDueNanos = System.nanoTime();
 
     private volatile long auditedNanos = System.nanoTime();
@@ -44,6 +51,7 @@ final class Watch implements AutoCloseable {
         this.site = site;
         this.findings = findings;
         this.rights = new Rights(site, findings, false);
+        this.rows = new PeerWatch(site, findings);
     }
 
     /** How long ago the last state that has been audited was current. */
@@ -108,13 +116,36 @@ final class Watch implements AutoCloseable {
         long now = System.nanoTime();
         if (scrub == null) {
             if (now - scrubDueNanos < 0) return false;
-            scrub = new Pass(findings, rights, _ -> {});
+            scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(), _ -> {});
+            scrubMark = findings.mark();
             scrubDueNanos = now + SCRUB_PERIOD.toNanos();
         }
         boolean complete = scrub.advance(view, now + budgetNanos * (scrub.suspicious() ? SUSPICION_FACTOR : 1));
         if (!scrub.broken().isEmpty()) broken = scrub.broken();
-        if (complete) scrub = null;
-        return complete;
+        if (!complete) return false;
+        findings.clearUnconfirmed(scrubMark, SCRUBBED);
+        broken = scrub.broken();
+        scrub = null;
+        return true;
+    }
+
+    /** The replica could not be read. It may come back rebuilt, so whatever has been found is looked for afresh. */
+    void interrupt() {
+        close();
+        if (findings.all().isEmpty()) return;
+        tail = null;
+        restartScrub();
+    }
+
+    /** Drops the scrub that is under way, and begins another in the next round. */
+    void restartScrub() {
+        scrub = null;
+        scrubDueNanos = System.nanoTime();
+    }
+
+    /** On the thread that compares. */
+    void compareRows(Peers peers, Duration budget) {
+        rows.step(peers, budget);
     }
 
     /** Compares with the other replicas that answer. Any thread may call it. Repairing a peer clears what it finds. */

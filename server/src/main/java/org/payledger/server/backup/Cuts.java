@@ -44,7 +44,7 @@ public final class Cuts {
         return host.locally((shard, store) -> {
             Cut cut = cuts.computeIfAbsent(id, _ -> new Cut());
             cut.usedNanos = System.nanoTime();
-            // Each request arms the shard again, since a restore replaces it and another backup displaces this one.
+            // Each request arms the shard again, since a restore replaces it.
             if (cut.export != null || shard.cutAt(timeMicros,
                     () -> cuts.computeIfPresent(id, (_, wanted) -> {
                         wanted.export = store.export(root.resolve(id));

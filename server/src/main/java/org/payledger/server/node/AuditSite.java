@@ -3,11 +3,14 @@ package org.payledger.server.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.Shard;
 import org.payledger.server.audit.Site;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
@@ -15,6 +18,8 @@ import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.DurableStore;
+import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
 
 /** This node, as its audit sees it. */
@@ -53,10 +58,24 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
 
     @Override
     public CompletableFuture<StoreView> view(int shard) {
+        return locally(shard, (_, store) -> store.view());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> viewAt(int shard, long timeMicros, Consumer<StoreView> receiver) {
+        return locally(shard, (ledger, store) -> ledger.cutAt(timeMicros, () -> receiver.accept(store.view())));
+    }
+
+    @Override
+    public CompletableFuture<FileCheck> checkFiles(int shard) {
+        return locally(shard, (_, store) -> store.checkFiles());
+    }
+
+    private <T> CompletableFuture<T> locally(int shard, BiFunction<Shard, DurableStore, T> task) {
         ShardHost host = hosts.get(shard);
         return host == null
                 ? CompletableFuture.failedFuture(new Unavailable("this node has no replica of shard " + shard, false))
-                : host.locally((_, store) -> store.view());
+                : host.locally(task);
     }
 
     @Override

@@ -29,6 +29,7 @@ public class MemoryLedger {
     private final List<List<Shard>> shards;
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private long aheadMicros;
+    private long run = 1;
 
     public MemoryLedger(int shardCount) {
         this(shardCount, _ -> List.of(new MemoryStore()));
@@ -56,6 +57,17 @@ public class MemoryLedger {
     /** Moves the clock forward. */
     public synchronized void skip(Duration time) {
         aheadMicros += time.toNanos() / 1000;
+    }
+
+    /** Moves the clock forward while no replica runs. */
+    public synchronized void stopFor(Duration time) {
+        skip(time);
+        run++;
+    }
+
+    /** Hold this object's lock to use it. */
+    public Shard replica(int shard, int index) {
+        return shards.get(shard).get(index);
     }
 
     /** The shards that refuse every frame. Change it freely. */
@@ -97,7 +109,7 @@ public class MemoryLedger {
         long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + aheadMicros;
         byte[] reply = {};
         for (Shard replica : shards.get(number).reversed()) {
-            replica.begin(now, new Stopwatch(1, now));
+            replica.begin(now, new Stopwatch(run, now));
             reply = replica.apply(frame, true);
             replica.end();
         }

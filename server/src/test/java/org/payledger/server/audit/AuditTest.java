@@ -61,7 +61,7 @@ class AuditTest {
 
     @BeforeEach
     void start(@TempDir Path directory) {
-        rig = new Rig(directory);
+        rig = new Rig(directory, 2);
         rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
         for (int i = 0; i < CUSTOMERS; i++) {
             var customer = new AccountDefinition("c" + i, AccountKind.CUSTOMER, "USD", 1_000_000, i);
@@ -142,7 +142,8 @@ class AuditTest {
     private List<String> verify() {
         Verification.Report report = rig.verify();
         assertThat(report.unchecked()).isEmpty();
-        return brief(report.findings());
+        // Two replicas cannot tell whose row is wrong. DamageTest has three.
+        return brief(report.findings().stream().filter(finding -> finding.kind() != Kind.DIVERGENCE).toList());
     }
 
     private Watch watch(int node, int shard) {
@@ -324,6 +325,22 @@ class AuditTest {
             assertThat(finding.kind()).isEqualTo(Kind.KEY);
             assertThat(finding.subject()).contains(Rig.IDS.format(first));
         });
+    }
+
+    @Test
+    void keysThatOutliveTheirRetentionBecauseTheClusterWasOffAreChecked() {
+        Recorded paid = submit("old", payment("c5"));
+        rig.ledger.stopFor(Duration.ofDays(40));
+        rig.call(Gateway::snapshot);
+        assertThat(submit("old", payment("c5")).id()).isEqualTo(paid.id());
+        assertThat(rig.verify().keys()).isEqualTo(keys + 1);
+        assertThat(verify()).isEmpty();
+        KeyHash key = KeyHash.of(Hashes.sha256(), "old");
+        synchronized (rig.ledger) {
+            rig.nodes.forEach(node -> node.stores.get(Rig.SLOTS.shardOf(key.slot())).delete(Table.CLAIMS,
+                    RowKeys.key(key)));
+        }
+        assertThat(verify()).singleElement().asString().endsWith("KEY transaction " + Rig.IDS.format(paid));
     }
 
     @Test

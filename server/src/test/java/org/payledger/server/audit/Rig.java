@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +27,11 @@ import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.host.ReplacedRows;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
+import org.payledger.storage.FileCheck;
 import org.payledger.storage.Storage;
 import org.payledger.storage.StoreView;
 
-/** Two nodes in one process, each with a replica of every shard on a real store. Node 0 leads. */
+/** Nodes in one process, each with a replica of every shard on a real store. Node 0 leads. */
 final class Rig implements AutoCloseable {
     static final int SHARDS = 3;
     static final SlotMap SLOTS = SlotMap.even(SHARDS);
@@ -42,7 +45,9 @@ final class Rig implements AutoCloseable {
         /** Records that views show in place of the journal's. */
         final Map<Place, byte[]> altered = new ConcurrentHashMap<>();
         final Peers peers = new Peers(this);
+        final Set<Integer> halted = ConcurrentHashMap.newKeySet();
         volatile boolean down;
+        private final Map<Integer, Findings> known = new ConcurrentHashMap<>();
         private final List<ReplacedRows> reads = new ArrayList<>();
         private final int number;
         private volatile Handler handler = (_, _, responder) -> responder.refuse("not started");
@@ -55,11 +60,41 @@ final class Rig implements AutoCloseable {
             return new Findings(number, shard, IDS);
         }
 
+        /** What verifications have left for the status to show. */
+        Findings known(int shard) {
+            return known.computeIfAbsent(shard, this::findings);
+        }
+
         @Override
         public CompletableFuture<StoreView> view(int shard) {
             synchronized (ledger) {
                 return CompletableFuture.completedFuture(new AlteredView(stores.get(shard).view(), shard, altered));
             }
+        }
+
+        @Override
+        public CompletableFuture<Boolean> viewAt(int shard, long timeMicros, Consumer<StoreView> receiver) {
+            CompletableFuture<Boolean> taken = new CompletableFuture<>();
+            synchronized (ledger) {
+                boolean armed = ledger.replica(shard, number).cutAt(timeMicros, () -> {
+                    receiver.accept(stores.get(shard).view());
+                    taken.complete(true);
+                });
+                if (armed) tickUntil(taken);
+                return CompletableFuture.completedFuture(armed);
+            }
+        }
+
+        /** Stands in for the janitor, which keeps an idle shard's clock moving. */
+        private void tickUntil(CompletableFuture<?> done) {
+            loop.schedule(() -> {
+                if (!done.isDone()) gateway.snapshot().thenRun(() -> tickUntil(done));
+            }, 20, TimeUnit.MILLISECONDS);
+        }
+
+        @Override
+        public CompletableFuture<FileCheck> checkFiles(int shard) {
+            return CompletableFuture.completedFuture(stores.get(shard).checkFiles());
         }
 
         @Override
@@ -114,7 +149,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public List<Integer> holders(int shard) {
-            return List.of(0, 1);
+            return nodes.stream().map(Node::self).toList();
         }
 
         @Override
@@ -129,7 +164,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public void halt(int shard, DamagedStore cause) {
-            throw cause;
+            halted.add(shard);
         }
 
         @Override
@@ -165,7 +200,7 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    final List<Node> nodes = List.of(new Node(0), new Node(1));
+    final List<Node> nodes;
     final MemoryLedger ledger;
     private volatile Optional<SlotMap> settled = Optional.of(SLOTS);
     private final Storage storage = Storage.create(64 << 20);
@@ -174,7 +209,8 @@ final class Rig implements AutoCloseable {
     private final List<Desk> desks;
     private final List<Janitor> janitors;
 
-    Rig(Path directory) {
+    Rig(Path directory, int count) {
+        nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
         ledger = new MemoryLedger(SHARDS, shard -> nodes.stream().map(node -> {
             node.stores.add(storage.open(directory.resolve(node.number + "-" + shard)));
             node.reads.add(new ReplacedRows(node.stores.getLast()));
@@ -182,7 +218,7 @@ final class Rig implements AutoCloseable {
         }).toList());
         gateway = ledger.gateway(loop);
         janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();
-        desks = nodes.stream().map(node -> new Desk(node, node.peers, node::findings)).toList();
+        desks = nodes.stream().map(node -> new Desk(node, node.peers, node::known)).toList();
     }
 
     <T> T call(Function<Gateway, CompletableFuture<T>> call) {

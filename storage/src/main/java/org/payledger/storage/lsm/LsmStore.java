@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
+import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreUsage;
 import org.payledger.storage.StoreView;
 
@@ -121,6 +122,11 @@ final class LsmStore implements DurableStore {
     @Override
     public StoreView view() {
         return forest.view();
+    }
+
+    @Override
+    public FileCheck checkFiles() {
+        return new DirectoryCheck(directory);
     }
 
     @Override

@@ -7,12 +7,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,6 +165,36 @@ final class StoreDirectory {
         if (closed || listed.contains(file) || open.containsKey(file)) return;
         Files.deleteIfExists(home.resolve(file));
         afterChange.run();
+    }
+
+    /** The runs that the manifest on disk lists, and those in use. */
+    Set<RunInfo> neededRuns() throws IOException {
+        Set<RunInfo> runs = new LinkedHashSet<>();
+        try {
+            runs.addAll(Manifest.read(home.resolve(MANIFEST)).runs());
+        } catch (DamagedStore e) {
+            requireOpen();
+            throw e;
+        }
+        synchronized (this) {
+            open.values().forEach(run -> runs.add(run.info));
+        }
+        return runs;
+    }
+
+    /** Whether the run's file must still be here. */
+    synchronized boolean needs(RunInfo run) {
+        requireOpen();
+        return listed.contains(run.file()) || open.containsKey(run.file());
+    }
+
+    Path pathOf(RunInfo run) {
+        return home.resolve(run.file());
+    }
+
+    /** What a closed store's directory lacks says nothing, since it may have been emptied. */
+    private synchronized void requireOpen() {
+        if (closed) throw new CancellationException("the store in " + home + " has been closed");
     }
 
     /** Stops deleting, since the directory may get a new owner while views of this store are still open. */

@@ -1,6 +1,7 @@
 package org.payledger.storage.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
+import org.payledger.storage.FileCheck;
 import org.payledger.storage.Model;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
@@ -56,6 +59,34 @@ class DamageTest {
     private void assertDamaged(Path file) {
         assertThatThrownBy(this::readEverything).isInstanceOf(DamagedStore.class)
                 .hasMessageContaining(file.getFileName().toString());
+    }
+
+    @Test
+    void aCheckOfAnOpenStoreReadsEveryByteFromItsFiles() throws IOException {
+        try (DurableStore store = storage.open(home())) {
+            model.assertHeldBy(store);
+            ((LsmStore) store).settle();
+            ThrowingCallable check = () -> {
+                FileCheck files = store.checkFiles();
+                for (boolean done = false; !done;)
+                    done = files.advance(System.nanoTime());
+            };
+            for (Path file : Disk.list(home())) {
+                byte[] intact = Files.readAllBytes(file);
+                for (int at : new int[]{0, random.nextInt(intact.length), intact.length - 1}) {
+                    byte[] flipped = intact.clone();
+                    flipped[at] ^= 1;
+                    Files.write(file, flipped);
+                    assertThatThrownBy(check).isInstanceOf(DamagedStore.class).hasMessageContaining(file.toString());
+                }
+                Files.write(file, Arrays.copyOf(intact, intact.length - 1));
+                assertThatThrownBy(check).isInstanceOf(DamagedStore.class).hasMessageContaining(file.toString());
+                Files.delete(file);
+                assertThatThrownBy(check).isInstanceOf(DamagedStore.class).hasMessageContaining("is missing");
+                Files.write(file, intact);
+                assertThatCode(check).doesNotThrowAnyException();
+            }
+        }
     }
 
     @Test

@@ -1,12 +1,14 @@
 package org.payledger.tools.verify;
 
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.LedgerException;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
@@ -31,7 +33,13 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         long startNanos = System.nanoTime();
-        JsonNode report = follow(cluster.client());
+        JsonNode report;
+        try {
+            report = follow(cluster.client());
+        } catch (LedgerException | CommandFailure | UncheckedIOException e) {
+            // Exit code 1 would say that the books are wrong.
+            throw new CommandFailure("Could not check: " + e.getMessage(), CommandFailure.UNKNOWN);
+        }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         output.print(report, () -> describe(report, seconds));
         if (!report.required("findings").isEmpty()) return 1;
@@ -62,7 +70,7 @@ public final class VerifyCommand implements Callable<Integer> {
                             row.required("subject").asString() + " " + row.required("detail").asString()))
                     .toList());
         }
-        report.required("unchecked").forEach(gap -> out.println("Not checked. " + gap.asString()));
+        report.required("unchecked").forEach(gap -> out.println("Could not check. " + gap.asString()));
         if (findings.isEmpty() && report.required("unchecked").isEmpty()) out.println("The ledger is correct.");
     }
 

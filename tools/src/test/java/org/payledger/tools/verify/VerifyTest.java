@@ -55,6 +55,10 @@ class VerifyTest {
                                     "USD")))))
                     .at("/results/0/body/id").asString();
             assertThat(cluster.run("verify")).contains("1 keys on 3 replicas", "The ledger is correct.");
+            TestCluster.Run refused = TestCluster.command("verify", "--url", nodes.urls().getFirst().toString(),
+                    "--api-key", String.valueOf(client.createApiKey("reader", "read-only").secret()));
+            assertThat(refused.status()).isEqualTo(3);
+            assertThat(refused.err()).contains("Could not check", "admin");
 
             nodes.stop(1);
             nodes.stop(2);
@@ -72,7 +76,7 @@ class VerifyTest {
             assertThat(run.status()).isEqualTo(1);
             assertThat(run.out()).containsPattern("disagreement +1 +0 +transaction " + payment)
                     .containsPattern("balance +1 +0 +account ann").containsPattern("balance +2 +0 +account bob")
-                    .doesNotContainPattern("(?m)^\\w+ +0 ");
+                    .containsPattern("divergence +2 +0 +account bob").doesNotContainPattern("(?m)^\\w+ +0 ");
         }
     }
 

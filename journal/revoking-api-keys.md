@@ -1,0 +1,40 @@
+# Revoking API keys
+
+## The problem
+
+In 0.3.0 each node polled the key table on shard 0 and trusted its copy for as long as it had no other. A stress test paused
+a node, revoked an admin key, and used the key there as the node woke: it paid out, and created another admin key. A restore
+also brought back every key that had been revoked since the backup.
+
+Two needs pull against each other. A node that was away must not trust its copy. But payments must go on while shard 0 is
+down, and must not pay for a read of their own.
+
+## Options
+
+| option | against |
+|---|---|
+| Read the table for every request | A quorum read on one shard for every payment |
+| Trust the copy only for a lease from the last read of shard 0 | Shard 0's loss stops every payment in the cluster |
+| The same, but go on with the copy if shard 0 does not answer | A returning node cannot tell that from its own partition, which is the fault itself |
+| Gossip the table's version | Who has the newest is a guess, and the nodes' protocol is being rebuilt |
+| Copy the table to three fixed shards | Two of them down stops every node that restarts |
+| **Every shard lists revoked keys, and a read of any list renews a lease** | A revocation takes the lease's time, and needs every shard for its acknowledgement |
+
+The last makes revocation linearizable. It is acknowledged two seconds after every list has it, and any lease that is
+valid after that came from a read that saw it. A payment pays for two clock readings: the wall clock too, since the
+monotonic one may stand still in a suspended machine. A node reads one list twice a second and stays with a shard while it
+answers, so the reads spread over the shards. The lease is two seconds and not one so that a saturated node, whose reads are
+slow, seldom loses it. That length is a judgement, and was not measured under overload.
+
+While a shard is down, a revocation is in force wherever another shard can be reached, but its answer is 503. Answering 200
+would be a guess: that shard may be alive behind a partition, with a node that still takes payments.
+
+`GET /v1/status` and `GET /v1/cluster` pass on the last known keys when no shard answers, since that is when an operator needs them.
+
+Changes to keys do not rely on the lease at all. The caller's key is looked up in the very table that the compare-and-set replaces.
+
+## Restored keys
+
+A node cannot tell a restored table of 0.3.0 from an upgraded one, so a flag in the configuration would have had to live for
+ever, and survive a second restore. Instead `restore` opens shard 0's files once, marks every key as off, and founds the
+cluster on the result. The new cluster's root key is in its configuration, so its operator always has an admin key.

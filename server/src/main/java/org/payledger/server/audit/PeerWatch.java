@@ -1,0 +1,42 @@
+package org.payledger.server.audit;
+
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one local replica's rows with its peers', a step at a time. Each replica does so when it starts, and after
+ * that the leader does, hourly. One that has found a difference goes on until it is gone. For one thread.
+ */
+final class PeerWatch {
+    private static final Duration PERIOD = Duration.ofHours(1);
+    /** After a comparison that some replica missed. */
+    private static final Duration RETRY = Duration.ofMinutes(1);
+
+    private final Site site;
+    private final Findings findings;
+    private @Nullable RowComparison comparison;
+    private long mark;
+    private long dueNanos = System.nanoTime();
+    private boolean everCompared;
+
+    PeerWatch(Site site, Findings findings) {
+        this.site = site;
+        this.findings = findings;
+    }
+
+    void step(Peers peers, Duration budget) {
+        if (comparison == null) {
+            boolean due = System.nanoTime() - dueNanos >= 0 && (!everCompared || site.leads(findings.shard()));
+            if (!due && !findings.hasHad(Finding.Kind.DIVERGENCE)) return;
+            comparison = new RowComparison(site, peers, findings);
+            mark = findings.mark();
+        }
+        if (!comparison.advance(budget)) return;
+        boolean whole = comparison.uncompared().isEmpty();
+        if (whole) findings.clearUnconfirmed(mark, Set.of(Finding.Kind.DIVERGENCE));
+        everCompared |= whole;
+        dueNanos = System.nanoTime() + (whole ? PERIOD : RETRY).toNanos();
+        comparison = null;
+    }
+}

@@ -1,0 +1,155 @@
+package org.payledger.server.audit;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.Table;
+import org.payledger.storage.StoreView;
+
+/**
+ * Compares every row of every table among a shard's replicas, this node's among them. In each step all of them take a
+ * view at the same ledger time, so any difference is a fault. It knows no row's meaning, and so covers new kinds too.
+ */
+final class RowComparison {
+    private static final byte[] FIRST = {};
+    private static final Duration FIRST_LEAD = Duration.ofMillis(50);
+    private static final Duration LONGEST_LEAD = Duration.ofSeconds(4);
+    /** A silent node must not use up the life of the others' views. */
+    private static final long HOLD_SECONDS = 5;
+    private static final long ROWS_SECONDS = 15;
+
+    private final Site site;
+    private final Peers peers;
+    private final Findings findings;
+    private final int shard;
+    private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.values()));
+    private final Set<Integer> uncompared = new TreeSet<>();
+    private byte[] cursor = FIRST;
+    /** How far ahead of the shard's clock a step's time is, which is how long there is to tell every replica. */
+    private Duration lead = FIRST_LEAD;
+
+    RowComparison(Site site, Peers peers, Findings findings) {
+        this.site = site;
+        this.peers = peers;
+        this.findings = findings;
+        this.shard = findings.shard();
+    }
+
+    /** The nodes that missed a step, and were left out from then on. */
+    List<Integer> uncompared() {
+        return List.copyOf(uncompared);
+    }
+
+    /** Takes a step, which reads for about a given time. Returns whether every table has been compared. */
+    boolean advance(Duration budget) {
+        List<Integer> holders = site.holders(shard).stream()
+                .filter(node -> node == peers.self() || !uncompared.contains(node)).toList();
+        if (holders.size() < 2) return true;
+        long time = site.ask(gateway -> gateway.status(shard)).join().clock() + lead.toNanos() / 1000;
+        try {
+            Map<Integer, Question.Held> held = askEach(holders, new Question.Hold(shard, time), Question.Held.class);
+            if (!held.values().stream().allMatch(Question.Held::inTime)) {
+                if (lead.compareTo(LONGEST_LEAD) > 0) {
+                    lead = FIRST_LEAD;
+                    throw new Unchecked("the replicas answer too slowly to be compared");
+                }
+                lead = lead.multipliedBy(2);
+                return false;
+            }
+            List<Integer> others = held.keySet().stream().filter(node -> node != peers.self()).toList();
+            // The first range also waits for the time to come, which costs nothing.
+            others = compareRange(time, others);
+            for (long end = System.nanoTime() + budget.toNanos(); !tables.isEmpty() && System.nanoTime() - end < 0;)
+                others = compareRange(time, others);
+            return tables.isEmpty();
+        } finally {
+            holders.forEach(node -> peers.ask(node, new Question.Release(shard, time), Question.Held.class));
+        }
+    }
+
+    /** Returns the nodes that still answer. */
+    private List<Integer> compareRange(long time, List<Integer> others) {
+        Table table = tables.element();
+        RowRange.Summary own = peers.ask(peers.self(),
+                new Question.Rows(shard, time, new RowRange(table, cursor, null), true, false), RowRange.Summary.class)
+                .join();
+        RowRange range = new RowRange(table, cursor, own.next());
+        Map<Integer, RowRange.Summary> theirs = askEach(others, new Question.Rows(shard, time, range, false, false),
+                RowRange.Summary.class);
+        if (theirs.values().stream()
+                .anyMatch(other -> other.next() != null || !Arrays.equals(other.hash(), own.hash()))) {
+            Set<Integer> all = new TreeSet<>(theirs.keySet());
+            all.add(peers.self());
+            name(table, askEach(List.copyOf(all), new Question.Rows(shard, time, range, false, true),
+                    RowRange.Summary.class));
+        }
+        cursor = Objects.requireNonNullElse(own.next(), FIRST);
+        if (own.next() == null) tables.remove();
+        return List.copyOf(theirs.keySet());
+    }
+
+    /** Blames each replica whose row no majority shares. */
+    private void name(Table table, Map<Integer, RowRange.Summary> summaries) {
+        TreeMap<byte[], Map<Integer, Long>> byKey = new TreeMap<>(Arrays::compareUnsigned);
+        summaries.forEach((node, summary) -> summary.rows()
+                .forEach(row -> byKey.computeIfAbsent(row.key(), _ -> new HashMap<>()).put(node, row.hash())));
+        // A replica with many extra rows has not listed the end of the range.
+        summaries.values().stream().map(RowRange.Summary::next).filter(Objects::nonNull)
+                .forEach(unlisted -> byKey.tailMap(unlisted).clear());
+        int named = 0;
+        for (Map.Entry<byte[], Map<Integer, Long>> row : byKey.entrySet()) {
+            for (int node : summaries.keySet()) {
+                Long hash = row.getValue().get(node);
+                long alike = summaries.keySet().stream().filter(any -> Objects.equals(row.getValue().get(any), hash))
+                        .count();
+                if (2 * alike > summaries.size()) continue;
+                if (named++ == Findings.MAX_PER_KIND) return;
+                findings.add(new Finding(Finding.Kind.DIVERGENCE, node, shard,
+                        subjectOf(table, row.getKey()) + " in the table of " + table.name().toLowerCase(Locale.ROOT),
+                        hash == null
+                                ? "is missing, though another replica has it"
+                                : "is not as another replica has it"));
+            }
+        }
+    }
+
+    private String subjectOf(Table table, byte[] key) {
+        if (table == Table.ACCOUNTS || table == Table.SPANS || table == Table.DEBTS)
+            return "account " + RowKeys.accountOf(key);
+        if (table == Table.STATES && Sequels.isOfTransaction(key)) {
+            try (StoreView view = site.view(shard).join()) {
+                Recorded recorded = Sequels.recordOf(view, shard, RowKeys.positionOf(key));
+                if (recorded != null) return findings.subjectOf(recorded);
+            }
+        }
+        return "the row " + HexFormat.of().formatHex(key);
+    }
+
+    private <T> Map<Integer, T> askEach(List<Integer> nodes, Question question, Class<T> type) {
+        Map<Integer, CompletableFuture<T>> asked = new TreeMap<>();
+        nodes.forEach(node -> asked.put(node, peers.ask(node, question, type)
+                .orTimeout(question instanceof Question.Hold ? HOLD_SECONDS : ROWS_SECONDS, TimeUnit.SECONDS)));
+        Map<Integer, T> answers = new TreeMap<>();
+        asked.forEach((node, answer) -> {
+            T value = answer.exceptionally(_ -> null).join();
+            if (value == null) uncompared.add(node);
+            else
+                answers.put(node, value);
+        });
+        return answers;
+    }
+}

@@ -1,0 +1,74 @@
+package org.payledger.server.audit;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Some consecutive rows of a table, which replicas compare by their hashes.
+ *
+ * @param before the key at which it ends, or null if it runs to the table's end
+ */
+record RowRange(Table table, byte[] from, byte @Nullable [] before) {
+    static final int MAX_ROWS = 20_000;
+    private static final Codec<Claim> CLAIM = Codec.of(Claim.class);
+
+    /**
+     * @param hash of all the rows
+     * @param next where the reading stopped because it had enough rows, or null if it reached the range's end
+     * @param rows each row's own hash, if that was asked for
+     */
+    record Summary(byte[] hash, byte @Nullable [] next, List<Row> rows) {}
+
+    record Row(byte[] key, long hash) {}
+
+    /**
+     * Leaves out expired keys, since each replica drops those when it likes.
+     *
+     * @param countExpired whether they count towards the limit, as for the replica that chooses where a range ends
+     */
+    Summary summarize(StoreReader view, LedgerRules rules, boolean countExpired, boolean eachRow) {
+        long horizon = Header.keyHorizon(view, rules);
+        MessageDigest all = Hashes.sha256();
+        MessageDigest one = Hashes.sha256();
+        ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
+        List<Row> rows = new ArrayList<>();
+        byte[][] next = {null};
+        int[] count = {0};
+        view.scan(table, from, (key, value) -> {
+            if (before != null && Arrays.compareUnsigned(key, before) >= 0) return false;
+            boolean expired = hasExpired(key, value, horizon);
+            if ((countExpired || !expired) && count[0]++ == MAX_ROWS) {
+                next[0] = key;
+                return false;
+            }
+            if (expired) return true;
+            all.update(lengths.putInt(0, key.length).putInt(Integer.BYTES, value.length).array());
+            all.update(key);
+            all.update(value);
+            if (eachRow) rows.add(new Row(key, ByteBuffer.wrap(one.digest(value)).getLong()));
+            return true;
+        });
+        return new Summary(all.digest(), next[0], rows);
+    }
+
+    private boolean hasExpired(byte[] key, byte[] value, long horizon) {
+        if (!table.expires()) return false;
+        try {
+            return (table == Table.CLAIMS ? CLAIM.decode(value).time() : ByteBuffer.wrap(key).getLong()) < horizon;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.payledger.server.audit;
+
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Checks what the rows say has happened to each transaction against the journal, in both directions. This needs no other
+ * replica, so it also finds what all of them share. Look-ups that every payment would need are sampled.
+ */
+final class Sequels {
+    private static final Codec<Sequel> CODEC = Codec.of(Sequel.class);
+    private static final int KEY_BYTES = RowKeys.position(0).length;
+
+    private final SplittableRandom random = new SplittableRandom();
+    private final Findings findings;
+
+    Sequels(Findings findings) {
+        this.findings = findings;
+    }
+
+    static boolean isOfTransaction(byte[] key) {
+        return key.length == KEY_BYTES;
+    }
+
+    /** Null if the journal has no such record. */
+    static @Nullable Recorded recordOf(StoreReader view, int shard, long position) {
+        return position < 1 || position > view.lastPosition() ? null : JournalReader.recordAt(view, shard, position);
+    }
+
+    /** Checks that the rows show what a record did. */
+    void checkRecord(StoreReader view, Recorded recorded) {
+        long here = recorded.position();
+        switch (recorded.cause()) {
+            case Cause.Reversal reversal -> expect(view, recorded, reversal.reverses(), "reversed",
+                    sequel -> sequel instanceof Sequel.Reversed reversed && reversed.by().position() == here);
+            case Cause.HoldEnd end -> expect(view, recorded, end.hold(), "ended",
+                    sequel -> sequel instanceof Sequel.Released released && released.expired() == end.expired());
+            case Cause.Refund refund -> expect(view, recorded, refund.payment(), "refunded", sequel -> sequel != null);
+            case Cause.Notification notification when isSampled(view) -> expect(view, recorded, notification.payment(),
+                    "notified", sequel -> sequel != null);
+            case Cause.Payment payment -> {
+                if (payment.hold() != null) {
+                    expect(view, recorded, payment.hold(), "captured",
+                            sequel -> sequel instanceof Sequel.Captured by && by.payment().position() == here);
+                }
+                if (isSampled(view) && recorded.entries().size() > Cause.Payment.MERCHANT) {
+                    checkKind(view, recorded.entries().getFirst().account(), AccountKind.CUSTOMER);
+                    checkKind(view, recorded.entries().get(Cause.Payment.MERCHANT).account(), AccountKind.MERCHANT);
+                }
+            }
+            default -> {
+            }
+        }
+    }
+
+    /** Checks that the journal has what a row says. */
+    void checkRow(StoreReader view, byte[] key, byte[] value) {
+        if (!isOfTransaction(key)) return;
+        long position = RowKeys.positionOf(key);
+        boolean borneOut = switch (decode(value)) {
+            case Sequel.Reversed reversed -> causeAt(view, reversed.by().position()) instanceof Cause.Reversal by
+                    && reversed.by().position() - by.reverses().positions() == position;
+            case Sequel.Captured captured -> causeAt(view, captured.payment().position()) instanceof Cause.Payment by
+                    && by.hold() != null && captured.payment().position() - by.hold().positions() == position;
+            case Sequel.Released _ -> causeAt(view, position) instanceof Cause.Hold;
+            case null -> false;
+            default -> !isSampled(view) || causeAt(view, position) instanceof Cause.Payment;
+        };
+        if (!borneOut) report(view, position, "has a stored state that the journal does not bear out");
+    }
+
+    private void expect(StoreReader view, Recorded later, Cause.Earlier earlier, String deed, Expectation expected) {
+        long position = later.position() - earlier.positions();
+        if (!expected.holdsOf(decode(view.get(Table.STATES, RowKeys.position(position))))) {
+            report(view, position,
+                    "was " + deed + " at position " + later.position() + ", but its stored state does not show that");
+        }
+    }
+
+    private void checkKind(StoreReader view, String account, AccountKind kind) {
+        AccountRow row = AccountRows.decode(AccountRows.ROW, account,
+                view.get(Table.ACCOUNTS, RowKeys.account(account)),
+                findings);
+        if (row != null && row.kind() != kind) {
+            findings.addAccount(Finding.Kind.STATE, account,
+                    "is stored with the kind " + row.kind() + ", but a payment has it as its " + kind);
+        }
+    }
+
+    private void report(StoreReader view, long position, String detail) {
+        Recorded recorded = recordOf(view, findings.shard(), position);
+        if (recorded == null) findings.add(Finding.Kind.STATE, "the record at position " + position, detail);
+        else
+            findings.addTransaction(Finding.Kind.STATE, recorded, detail);
+    }
+
+    /** While such a finding stands nothing is left out, since this pass may clear it. */
+    private boolean isSampled(StoreReader view) {
+        return random.nextLong(view.lastPosition() + 1) < Marks.FULLY_CHECKED_RECORDS
+                || findings.hasHad(Finding.Kind.STATE);
+    }
+
+    private @Nullable Cause causeAt(StoreReader view, long position) {
+        Recorded recorded = recordOf(view, findings.shard(), position);
+        return recorded == null ? null : recorded.cause();
+    }
+
+    private static @Nullable Sequel decode(byte @Nullable [] row) {
+        try {
+            return row == null ? null : CODEC.decode(row);
+        } catch (MalformedException _) {
+            return null;
+        }
+    }
+
+    private interface Expectation {
+        boolean holdsOf(@Nullable Sequel sequel);
+    }
+}

@@ -1,0 +1,237 @@
+package org.payledger.server.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.audit.Finding.Kind;
+import org.payledger.storage.files.Disk;
+
+/** Damages each kind of row and file in turn, on a ledger of three replicas that has some of each. */
+@Timeout(120)
+class DamageTest {
+    private static final Metadata NONE = Metadata.NONE;
+
+    private record Row(int shard, Table table, byte[] key, byte[] value) {}
+
+    private Path directory;
+    private Rig rig;
+    private int keys;
+    private Recorded reversed;
+    private Recorded captured;
+    private Recorded voided;
+    private Recorded refunded;
+    private Recorded untouched;
+
+    @BeforeEach
+    void fill(@TempDir Path temporary) {
+        directory = temporary;
+        rig = new Rig(directory, 3);
+        rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
+        List<Recorded> sales = new ArrayList<>();
+        for (int i = 0; i < 6; i++) {
+            var customer = new AccountDefinition("c" + i, AccountKind.CUSTOMER, "USD", 1_000_000, 0);
+            rig.call(gateway -> gateway.createAccount(customer));
+        }
+        for (int i = 0; i < 48; i++)
+            sales.add(submit(new Order.Payment("c" + Math.min(i, 5), "m", 100, 3, "USD", NONE)));
+        untouched = submit(new Order.Transfer("c0", "m", 7, "USD", NONE));
+        reversed = submit(new Order.Transfer("c0", "m", 7, "USD", NONE));
+        submit(new Order.Reversal(reversed.id(), NONE));
+        Order hold = new Order.Hold("c1", "m", 50, "USD", 600, NONE);
+        submit(hold);
+        captured = submit(hold);
+        submit(new Order.Capture(captured.id(), 40, 0, NONE));
+        voided = submit(hold);
+        submit(new Order.Release(voided.id()));
+        refunded = sales.getFirst();
+        submit(new Order.Refund(refunded.id(), "", 10, NONE));
+        long funds = rig.call(gateway -> gateway.account("m")).orElseThrow().available().longValueExact();
+        submit(new Order.Transfer("m", "funding:USD", funds, "USD", NONE));
+        rig.call(gateway -> gateway.notify(sales.getLast().id(), new Fact(Fact.Type.DISPUTE_LOST, "d", 600)));
+        rig.call(gateway -> gateway.notifyByKey("unpaid", new Fact(Fact.Type.DISPUTE_LOST, "e", 1)));
+        rig.call(gateway -> gateway.compareAndSet("setting", 0, new byte[]{1}));
+        assertClean();
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    private Recorded submit(Order order) {
+        String key = "k" + keys++;
+        return ((Outcome.Applied<Recorded>) rig.call(gateway -> gateway.submit(key, order))).value();
+    }
+
+    private void assertClean() {
+        Verification.Report report = rig.verify();
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.unchecked()).isEmpty();
+        assertThat(rig.nodes).allSatisfy(node -> assertThat(node.localShards())
+                .allSatisfy(shard -> assertThat(node.known(shard).all()).isEmpty()));
+    }
+
+    private void change(int node, int shard, Consumer<Store> change) {
+        synchronized (rig.ledger) {
+            change.accept(rig.nodes.get(node).stores.get(shard));
+        }
+    }
+
+    /** The last row of a table, on the first shard that has any. An empty one, as of older releases' rows, gets one. */
+    private Row someRowOf(Table table) {
+        List<Row> rows = new ArrayList<>();
+        for (int shard = 0; shard < Rig.SHARDS && rows.isEmpty(); shard++) {
+            int number = shard;
+            change(1, shard, store -> store.scan(table, new byte[0], (key, value) -> {
+                // The header is written anew by every log entry.
+                if (!Arrays.equals(key, new byte[]{'h'})) rows.add(new Row(number, table, key, value));
+                return true;
+            }));
+        }
+        if (!rows.isEmpty()) return rows.getLast();
+        for (int node = 0; node < rig.nodes.size(); node++)
+            change(node, 0, store -> store.put(table, new byte[18], new byte[1]));
+        return new Row(0, table, new byte[18], new byte[1]);
+    }
+
+    @Test
+    void aRowOfAnyTableThatOneReplicaHasAlteredOrLostIsBlamedOnThatReplica() {
+        List<Row> rows = Arrays.stream(Table.values()).map(this::someRowOf).toList();
+        for (boolean lost : List.of(false, true)) {
+            for (Row row : rows) {
+                byte[] altered = row.value.length == 0 ? new byte[1] : row.value.clone();
+                altered[altered.length - 1] ^= 2;
+                change(1, row.shard, store -> {
+                    if (lost) store.delete(row.table, row.key);
+                    else
+                        store.put(row.table, row.key, altered);
+                });
+            }
+            List<Finding> found = rig.verify().findings().stream().filter(any -> any.kind() == Kind.DIVERGENCE)
+                    .toList();
+            assertThat(found).allMatch(finding -> finding.node() == 1);
+            assertThat(rows).allSatisfy(row -> assertThat(found).as("%s", row.table).anyMatch(
+                    finding -> finding.shard() == row.shard && finding.subject().toUpperCase(Locale.ROOT)
+                            .endsWith(row.table.name())));
+        }
+        rows.forEach(row -> change(1, row.shard, store -> store.put(row.table, row.key, row.value)));
+        assertClean();
+    }
+
+    @Test
+    void theBackgroundComparisonFindsARowAndForgetsItOnceItIsRight() {
+        Row row = someRowOf(Table.SPANS);
+        Rig.Node node = rig.nodes.getFirst();
+        try (Watch watch = new Watch(node, node.findings(row.shard), new Meters(new SimpleMeterRegistry()))) {
+            change(2, row.shard, store -> store.delete(row.table, row.key));
+            watch.compareRows(node.peers, Duration.ofMinutes(1));
+            assertThat(watch.allFindings()).map(Finding::sentence).containsExactly("Node 2, shard " + row.shard
+                    + ": account m in the table of spans is missing, though another replica has it.");
+            change(2, row.shard, store -> store.put(row.table, row.key, row.value));
+            watch.compareRows(node.peers, Duration.ofMinutes(1));
+            assertThat(watch.allFindings()).isEmpty();
+        }
+    }
+
+    @Test
+    void whatEveryReplicaHasWrongIsFoundFromTheJournal() {
+        byte[] payer = RowKeys.account("c2");
+        for (int node = 0; node < rig.nodes.size(); node++) {
+            for (Recorded forgotten : List.of(reversed, captured, voided, refunded))
+                change(node, forgotten.shard(), store -> store.delete(Table.STATES, stateOf(forgotten)));
+            change(node, untouched.shard(), store -> store.put(Table.STATES, stateOf(untouched),
+                    Codec.of(Sequel.class).encode(new Sequel.Reversed(reversed.id()))));
+            change(node, Rig.SLOTS.shardOf(SlotMap.slotOf("c2")), store -> {
+                AccountRow row = AccountRows.ROW.decode(Objects.requireNonNull(store.get(Table.ACCOUNTS, payer)));
+                store.put(Table.ACCOUNTS, payer, AccountRows.ROW.encode(new AccountRow(AccountKind.FUNDING,
+                        row.currency(), row.role(), row.sums(), row.counters(), row.lastPosition(), row.lastTime(),
+                        row.unmarked())));
+            });
+        }
+        List<String> expected = new ArrayList<>(List.of("account c2"));
+        List.of(reversed, captured, voided, refunded, untouched)
+                .forEach(wrong -> expected.add(rig.nodes.getFirst().findings(0).subjectOf(wrong)));
+        assertThat(rig.verify().findings()).filteredOn(finding -> finding.node() == 0)
+                .allMatch(finding -> finding.kind() == Kind.STATE).map(Finding::subject)
+                .containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private static byte[] stateOf(Recorded recorded) {
+        return RowKeys.position(recorded.position());
+    }
+
+    @Test
+    void aCleanScrubClearsWhatARebuiltReplicaHadWrong() {
+        Rig.Node node = rig.nodes.get(1);
+        byte[] key = stateOf(reversed);
+        byte[] state = Objects.requireNonNull(node.stores.get(reversed.shard()).get(Table.STATES, key));
+        try (Watch watch = new Watch(node, node.findings(reversed.shard()), new Meters(new SimpleMeterRegistry()))) {
+            Runnable round = () -> watch.round(node.view(reversed.shard()).join(), 0, Duration.ofMinutes(1).toNanos());
+            change(1, reversed.shard(), store -> store.delete(Table.STATES, key));
+            round.run();
+            assertThat(watch.allFindings()).map(Finding::kind).containsExactly(Kind.STATE);
+            watch.interrupt();
+            round.run();
+            assertThat(watch.allFindings()).as("still wrong").hasSize(1);
+            change(1, reversed.shard(), store -> store.put(Table.STATES, key, state));
+            watch.interrupt();
+            round.run();
+            assertThat(watch.allFindings()).isEmpty();
+        }
+    }
+
+    /** The store has just written these files, so it has their rows in memory and would not read them. */
+    @Test
+    void aFileThatRotsUnderARunningReplicaIsNamedAndStopsIt() throws IOException {
+        int shard = Rig.SLOTS.shardOf(SlotMap.slotOf("c5"));
+        for (int i = 0; i < 64; i++)
+            submit(new Order.Payment("c5", "m", 100, 3, "USD", NONE));
+        synchronized (rig.ledger) {
+            rig.nodes.get(1).stores.get(shard).checkpoint(1, directory.resolve("checkpoint")).join();
+        }
+        assertClean();
+        Path file = Disk.list(directory.resolve("1-" + shard)).stream()
+                .filter(any -> any.getFileName().toString().startsWith("journal")).findFirst().orElseThrow();
+        byte[] intact = Files.readAllBytes(file);
+        byte[] rotten = intact.clone();
+        rotten[5] ^= 1;
+        Files.write(file, rotten);
+        assertThat(rig.verify().findings()).singleElement().satisfies(finding -> {
+            assertThat(finding.node()).isEqualTo(1);
+            assertThat(finding.detail()).contains(file.getFileName().toString());
+        });
+        assertThat(rig.nodes.get(1).halted).containsExactly(shard);
+        assertThat(rig.nodes.get(1).known(shard).all()).hasSize(1);
+        Files.write(file, intact);
+        assertClean();
+    }
+}
