@@ -40,3 +40,30 @@ Without an API key they become exceptions.
 
 A partial capture could be booked as a refund of the rest. But some API versions are believed to send a real refund for
 it too, and the ledger would count both. It is listed as a contradiction instead.
+
+## Healing that stopped
+
+A page was applied whole or read again, so one event that kept failing stopped its pass, and 120 look-ups that were
+refused together were all made again. Nothing showed in `status`.
+
+| Option for an event that fails | Result |
+|---|---|
+| List an exception at once | An election would turn thousands of good events into exceptions |
+| Store it in the ledger for later | A new table, and it fails exactly when the ledger does |
+| **Keep it in memory, read on, and hold the saved position before it** | Chosen. A new leader reads that stretch again |
+
+The refunds of a charge now take turns and share one look-up, and [the charge is remembered](stripe.md).
+
+**Reads.** Two passes every 15 s are 346,000 reads a month, against an allocation of 10,000 for an idle account. After a
+restart the windows began at one second and were split among eight readers, and an idle list never widened them. They now
+begin at two days, and are split only after one has proved to hold 4,000 events. A fixed pause of 15 minutes would fit the
+allocation, but would heal a busy account as slowly. So early reads are paid for with credits, and are made only soon
+after the list or the ledger has changed. The allocation is the larger of 10,000 and 500 a transaction, not their sum,
+which is why a transaction earns only 50.
+
+**Clocks.** A pass that found its position in the future went back one day, so clocks that had been ahead for longer lost
+events. Clocks that stayed ten minutes ahead would have healed nothing, silently. The position is now capped by the list's
+`Date` header. For a list without one, the first idea was to record each leap of the clock. It is simpler that a clock
+which is ahead reads only empty seconds, so the last window with an event is always a safe place to go back to.
+
+These changes were written before their tests, which were not run against the old passes.

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.server.http.Problem;
 
 /** A processor's list of events. Any thread may use it. */
 public interface EventList {
@@ -41,6 +43,12 @@ public interface EventList {
          * {@code Problem} that is not retryable if the event can never be understood.
          */
         CompletableFuture<?> apply(Gateway gateway);
+    }
+
+    /** Lists an event as an exception, in the same words whether it was pushed or listed. */
+    static CompletableFuture<Void> giveUp(Gateway gateway, String name, Problem problem) {
+        return gateway.flag(Anomaly.Kind.UNFOLLOWED, "event " + name,
+                "it cannot be " + (problem.retryable() ? "applied" : "read") + ": " + problem.getMessage());
     }
 
     /** Names the list's positions and metrics. */

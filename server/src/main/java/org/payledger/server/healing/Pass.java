@@ -306,7 +306,7 @@ final class Pass implements Runnable {
         if (plan.undeliveredOnly || from >= oldest || from < gapListedUpTo) return;
         String detail = "healing did not read the events from " + Instant.ofEpochSecond(from) + " to "
                 + Instant.ofEpochSecond(oldest) + ", and the processor no longer lists them; reconcile this gap";
-        host.ledger().call(gateway -> gateway.flag(Anomaly.Kind.UNMATCHED, "healing " + list.name(), detail)).get();
+        host.ledger().call(gateway -> gateway.flag(Anomaly.Kind.HEALING_GAP, "list " + list.name(), detail)).get();
         gapListedUpTo = oldest;
     }
 }

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.server.healing.EventList.Listed;
 import org.payledger.server.http.Problem;
 
@@ -27,6 +27,8 @@ final class Stragglers {
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
     /** These take about a day. */
     private static final int MAX_ATTEMPTS = 150;
+    /** These take about an hour. */
+    private static final int ATTEMPTS_FOR_LOST_ID = 18;
 
     /** @param second the start of the window that listed it */
     record Straggler(Listed event, long second, int attempts, Moment first, Moment last, String cause) {
@@ -99,15 +101,21 @@ final class Stragglers {
         return failed;
     }
 
+    /** A payment that a restore lost comes back only if its caller sends it again, so it must never stop the reading. */
+    private int patience(Throwable failure) {
+        if (failure instanceof Unavailable unavailable && unavailable.namesLostId()) {
+            return count() < MAX / 2 ? ATTEMPTS_FOR_LOST_ID : 0;
+        }
+        return failure.getCause() == null ? MAX_ATTEMPTS : patience(failure.getCause());
+    }
+
     /** An event that can never be applied becomes an exception, so that it is neither lost nor in the way. */
     private CompletableFuture<Optional<Straggler>> attempt(Straggler one, Gateway gateway) {
         return CompletableFuture.completedFuture(gateway).thenCompose(_ -> one.event.apply(gateway).thenRun(() -> {}))
                 .exceptionallyCompose(failure -> {
                     Problem problem = Problem.of(failure);
-                    if (problem.retryable() && one.attempts < MAX_ATTEMPTS) throw problem;
-                    return gateway.flag(Anomaly.Kind.UNMATCHED, "event " + one.event.name(),
-                            "the processor lists an event that cannot be " + (problem.retryable() ? "applied" : "read")
-                                    + ": " + problem.getMessage());
+                    if (problem.retryable() && one.attempts < patience(failure)) throw problem;
+                    return EventList.giveUp(gateway, one.event.name(), problem);
                 })
                 .handle((_, failure) -> failure == null
                         ? Optional.empty()

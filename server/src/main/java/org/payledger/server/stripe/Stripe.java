@@ -5,36 +5,63 @@ import java.time.InstantSource;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
+import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
+import org.payledger.server.http.Problem;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
+import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.stripe.StripeEvents.Result;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** A node's connection to Stripe. */
 public final class Stripe implements AutoCloseable {
+    /** Stripe allows 25 requests a second to each endpoint, and as many in all to a sandbox. */
+    private static final Duration SPACING = Duration.ofMillis(50);
+
     private final StripeSignature signature;
     private final @Nullable Remote api;
     private final StripeEvents events;
 
     public Stripe(StripeConfig config, InstantSource clock) {
         signature = new StripeSignature(config.webhookSecrets(), clock);
-        api = config.url() == null ? null : new Remote(config.url(), config.apiKey(), Duration.ofMillis(50));
-        events = new StripeEvents(api, Boolean.TRUE.equals(config.testMode()));
+        api = config.url() == null ? null : new Remote(config.url(), config.apiKey(), SPACING);
+        events = new StripeEvents(new StripeApi(api), config);
     }
 
     /** An event that became an exception is acknowledged too: Stripe disables an endpoint that keeps refusing. */
     public void addTo(Routes routes) {
         routes.postLarge("/v1/notifications/stripe", Permission.PUBLIC, request -> {
             signature.verify(request.header("Stripe-Signature"), request.body());
-            return events.apply(StripeEvents.parse(request.body()), request.gateway(), request.eventLoop())
+            JsonNode event = parse(request.body());
+            var ledger = new BackgroundGateway(request.gateway(), request.eventLoop());
+            return CompletableFuture.completedFuture(event).thenCompose(_ -> events.apply(event, ledger))
+                    .exceptionallyCompose(failure -> refuse(event, Problem.of(failure), ledger))
                     .thenApply(result -> Response.of(result == Result.PARKED ? 202 : 200,
                             Map.of("status", result.name().toLowerCase(Locale.ROOT))));
         });
+    }
+
+    private static JsonNode parse(byte[] json) {
+        try {
+            return Json.mapper().readTree(json);
+        } catch (JacksonException _) {
+            throw Problem.invalid("the body is not valid JSON");
+        }
+    }
+
+    /** Stripe gives up on a refused event after three days, so one that may have moved money is listed as well. */
+    private static CompletableFuture<Result> refuse(JsonNode event, Problem problem, BackgroundGateway ledger) {
+        if (problem.retryable() || !event.at("/data/object").isObject()) throw problem;
+        return ledger.call(gateway -> EventList.giveUp(gateway, Envelope.nameOf(event), problem))
+                .thenCompose(_ -> CompletableFuture.failedFuture(problem));
     }
 
     /** Stripe's event list, if its API is configured. {@code thread} is that of the gateway that will heal. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,19 +15,27 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
 import org.payledger.server.http.Problem;
+import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
 
 /** Stripe's {@code GET /v1/events}, which pages from newest to oldest. {@code thread} is the healing gateway's. */
 record StripeEventList(Remote api, StripeEvents events, Executor thread) implements EventList {
-    private static final String TYPES = IntStream.range(0, Meaning.TYPES.size())
-            .mapToObj(i -> "&types%5B" + i + "%5D=" + Meaning.TYPES.get(i)).collect(Collectors.joining());
+    /** Between them, these tell of every movement. The list can be filtered by at most 20. */
+    static final List<String> TYPES = List.of("payment_intent.succeeded", "payment_intent.canceled",
+            "payment_intent.payment_failed", "payment_intent.amount_capturable_updated", "charge.pending",
+            "charge.succeeded", "charge.captured", "charge.updated", "charge.failed", "charge.expired",
+            "charge.refunded", "charge.refund.updated", "refund.created", "refund.updated", "refund.failed",
+            "charge.dispute.created", "charge.dispute.updated", "charge.dispute.closed",
+            "charge.dispute.funds_withdrawn", "charge.dispute.funds_reinstated");
+
+    private static final String FILTER = IntStream.range(0, TYPES.size())
+            .mapToObj(i -> "&types%5B" + i + "%5D=" + TYPES.get(i)).collect(Collectors.joining());
 
     @Override
     public String name() {
         return "stripe";
     }
 
-    /** Stripe limits an account's reads. */
     @Override
     public Duration pause() {
         return Duration.ofSeconds(15);
@@ -47,29 +54,42 @@ record StripeEventList(Remote api, StripeEvents events, Executor thread) impleme
     @Override
     public CompletableFuture<Page> read(Window window, @Nullable String cursor, int limit) {
         return api.get("/v1/events?limit=100&created%5Bgte%5D=" + window.from() + "&created%5Blt%5D=" + window.to()
-                + TYPES + (window.undeliveredOnly() ? "&delivery_success=false" : "")
+                + FILTER + (window.undeliveredOnly() ? "&delivery_success=false" : "")
                 + (cursor == null ? "" : "&starting_after=" + URLEncoder.encode(cursor, UTF_8)))
-                .thenApply(answer -> page(StripeEvents.parse(answer.body()), answer.date()));
+                .thenApply(answer -> page(answer, window));
     }
 
-    private Page page(JsonNode json, @Nullable Instant date) {
-        if (!json.path("data").isArray() || !json.path("has_more").isBoolean()) {
+    private Page page(Remote.Answer answer, Window window) {
+        JsonNode json = StripeApi.read(answer);
+        boolean more = json.path("has_more").booleanValue(false);
+        if (!json.path("data").isArray() || !json.path("has_more").isBoolean() || (more && json.path("data").isEmpty())) {
             throw Problem.unavailable("Stripe's answer is not a list");
         }
-        List<Listed> listed = json.path("data").valueStream().map(this::listed).toList();
-        return new Page(listed, json.path("has_more").booleanValue() ? listed.getLast().name() : null, date);
+        // In the order of their making, a charge comes before its refunds, which then need no look-up.
+        List<JsonNode> oldestFirst = json.path("data").valueStream().toList().reversed();
+        String next = more
+                ? oldestFirst.stream().map(event -> event.path("id")).filter(JsonNode::isString).findFirst()
+                        .orElse(oldestFirst.getFirst().path("id")).asString("")
+                : null;
+        return new Page(oldestFirst.stream().map(event -> listed(event, window)).toList(), next, answer.date());
     }
 
-    private Listed listed(JsonNode event) {
+    private Listed listed(JsonNode event, Window window) {
         return new Listed() {
             @Override
             public String name() {
-                return event.path("id").stringValue("");
+                return event.path("id").isString() ? Envelope.nameOf(event) : window.nameless();
+            }
+
+            @Override
+            public boolean earnsReads() {
+                return event.path("type").stringValue("").equals("charge.succeeded");
             }
 
             @Override
             public CompletableFuture<?> apply(Gateway gateway) {
-                return events.apply(event, gateway, thread);
+                if (!event.path("id").isString()) throw Problem.invalid("its id is not a string");
+                return events.apply(event, new BackgroundGateway(gateway, thread));
             }
         };
     }

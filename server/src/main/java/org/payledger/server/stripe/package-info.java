@@ -1,8 +1,11 @@
 /**
- * Stripe's events, pushed or listed, as the ledger's facts.
+ * Stripe's events, pushed or listed, as the ledger's notices.
  *
- * <p>An object names its payment in its metadata. Refunds and disputes do not inherit the metadata of their charge, so
- * one without its own is traced through Stripe's API, or else listed as an exception. Nothing here blocks, and gateways
- * are called only on their own threads.
+ * <p>Each event is a <em>sighting</em> of one charge, and is added to that charge's replicated <em>file</em>. The file
+ * says which payment the charge belongs to, what Stripe has collected, and which of its <em>adjustments</em>, the
+ * refunds and disputes, moved money. A <em>release</em> is the refund by which older API versions report an amount that
+ * was never captured. What the file cannot yet place waits in it, and is an exception meanwhile.
+ *
+ * <p>Each event is followed on a virtual thread of its own, and gateways are called only on theirs.
  */
 package org.payledger.server.stripe;

@@ -2,35 +2,24 @@ package org.payledger.server.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.server.healing.FakeProcessor.await;
-import static org.payledger.server.healing.FakeProcessor.parameter;
-import static org.payledger.server.stripe.StripeObjects.charge;
-import static org.payledger.server.stripe.StripeObjects.dispute;
-import static org.payledger.server.stripe.StripeObjects.event;
-import static org.payledger.server.stripe.StripeObjects.intent;
-import static org.payledger.server.stripe.StripeObjects.refund;
-import static org.payledger.server.stripe.StripeObjects.signature;
+import static org.payledger.server.stripe.StripeRig.OLD_SECRET;
+import static org.payledger.server.stripe.StripeRig.SECRET;
+import static org.payledger.server.stripe.StripeRig.signature;
 
-import com.stripe.StripeClient;
 import com.stripe.exception.StripeException;
-import com.stripe.model.Charge;
+import com.stripe.model.Dispute;
 import com.stripe.model.Event;
-import com.stripe.model.EventCollection;
 import com.stripe.model.Refund;
 import com.stripe.model.RefundCollection;
-import com.stripe.model.StripeObject;
 import com.stripe.net.Webhook;
-import com.stripe.param.EventListParams;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.DefaultEventLoop;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.InstantSource;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,296 +27,349 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.payledger.server.api.MemoryLedger;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.server.api.TestNode;
-import org.payledger.server.config.HealingConfig;
-import org.payledger.server.config.StripeConfig;
-import org.payledger.server.healing.EventList;
-import org.payledger.server.healing.FakeProcessor;
-import org.payledger.server.healing.Healer;
 import org.payledger.server.http.Json;
-import org.payledger.server.http.Routes;
-import org.payledger.server.routing.BackgroundGateway;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The payment with the key {@code k} is for 5.00 USD. Stripe's API is a local stand-in. */
+/** The payment with the key {@code k} is for 100.00 USD. */
 @Timeout(60)
 class StripeTest {
-    private static final String PATH = "/v1/notifications/stripe";
-    private static final String SECRET = "whsec_currentsecretcurrentsecret";
-    private static final String OLD_SECRET = "whsec_formersecretformersecret00";
-    private static final Map<String, String> OURS = Map.of("payledger_key", "k");
-    private static final Map<String, String> NONE = Map.of();
-
-    private final MemoryLedger ledger = new MemoryLedger(2);
-    private final List<Event> newestFirst = new CopyOnWriteArrayList<>();
-    private final List<Map<String, List<String>>> listings = new CopyOnWriteArrayList<>();
-    private final FakeProcessor api = new FakeProcessor(this::answer);
     private final Path dir;
-    private volatile @Nullable Charge chargeAtStripe = charge(true, OURS);
-    private Stripe stripe;
-    private TestNode node;
-    private final String id;
+    private StripeRig rig;
+    private String id;
 
     StripeTest(@TempDir Path dir) throws IOException {
         this.dir = dir;
-        stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), api.url(), FakeProcessor.API_KEY, null, null),
-                InstantSource.system());
-        node = serve(stripe).withAccounts();
-        id = node.pay("k", 500).json().required("id").asString();
-    }
-
-    private TestNode serve(Stripe served) {
-        var routes = new Routes();
-        served.addTo(routes);
-        return new TestNode(ledger, dir, routes);
+        rig = new StripeRig(dir, true, false);
+        id = rig.pay("k", 10_000);
     }
 
     @AfterEach
     void stop() throws IOException {
-        node.close();
-        stripe.close();
-        api.close();
+        rig.close();
     }
 
-    private String answer(QueryStringDecoder query) {
-        Charge charge = chargeAtStripe;
-        if (query.path().equals("/v1/charges/py_1")) return charge == null ? "503" : charge.toJson();
-        listings.add(query.parameters());
-        String after = parameter(query, "starting_after", "");
-        List<Event> older = newestFirst.stream().dropWhile(event -> !after.isEmpty() && !event.getId().equals(after))
-                .skip(after.isEmpty() ? 0 : 1)
-                .filter(event -> event.getCreated() >= Long.parseLong(parameter(query, "created[gte]", ""))
-                        && event.getCreated() < Long.parseLong(parameter(query, "created[lt]", "")))
-                .toList();
-        var page = new EventCollection();
-        page.setObject("list");
-        page.setData(older.stream().limit(100).toList());
-        page.setHasMore(older.size() > 100);
-        return page.toJson();
+    private void restart(boolean withApi, boolean ignoreUnnamed) throws IOException {
+        rig.close();
+        rig = new StripeRig(dir, withApi, ignoreUnnamed);
+        id = rig.pay("k", 10_000);
     }
 
-    private String send(String body, long seconds, String signatures) {
-        var answer = node.call("POST", PATH, body, "Stripe-Signature: t=" + seconds + "," + signatures);
-        return answer.status() + " " + answer.json().required(answer.status() < 300 ? "status" : "code").asString();
+    private Sale sale() {
+        return rig.sale("k", 10_000);
     }
 
-    private String send(String body) {
-        long now = Webhook.Util.getTimeNow();
-        return send(body, now, signature(SECRET, now, body));
+    /** Sends the new events of these types, and drops the others. */
+    private List<String> pushOnly(String... types) {
+        return rig.send(rig.account.take().stream().filter(event -> Set.of(types).contains(event.getType())).toList());
     }
 
-    private String send(String type, StripeObject object) {
-        return send(event(type, object).toJson());
-    }
-
-    /** Status, amount refunded and amount disputed. */
-    private String state() {
-        JsonNode payment = node.get("/v1/payments/" + id).json();
-        return payment.required("status").asString() + " " + payment.required("amount_refunded") + " "
-                + payment.required("amount_disputed");
-    }
-
-    private String exceptions() {
-        return node.get("/v1/exceptions").json().required("data").toString();
+    private void expect(String state, String... exceptions) {
+        assertThat(rig.state("k")).isEqualTo(state);
+        assertThat(rig.exceptionKinds().stream().distinct()).as("%s", rig.exceptions())
+                .containsExactlyInAnyOrder(exceptions);
     }
 
     @Test
     void onlyFreshSignaturesOfLiveSecretsPass() throws StripeException {
-        String body = event("payment_intent.succeeded", intent(500, OURS)).toJson();
+        sale().pay();
+        String body = rig.account.take().getLast().toJson();
         long now = Webhook.Util.getTimeNow();
-        assertThat(send(body, now, signature("whsec_other", now, body))).isEqualTo("401 unauthorized");
-        assertThat(send(body + " ", now, signature(SECRET, now, body))).isEqualTo("401 unauthorized");
-        assertThat(send(body, now, signature(SECRET, now, body).replace("v1", "v0"))).isEqualTo("401 unauthorized");
-        for (long stale : new long[]{now - 400, now + 400}) {
-            assertThat(send(body, stale, signature(SECRET, stale, body))).isEqualTo("401 unauthorized");
-        }
-        assertThat(node.call("POST", PATH, body).status()).isEqualTo(401);
-        assertThat(state()).isEqualTo("pending 0 0");
+        assertThat(List.of(rig.send(body, now, signature("whsec_other", now, body)),
+                rig.send(body + " ", now, signature(SECRET, now, body)),
+                rig.send(body, now, signature(SECRET, now, body).replace("v1", "v0")),
+                rig.send(body, now - 400, signature(SECRET, now - 400, body)),
+                rig.send(body, now + 400, signature(SECRET, now + 400, body)))).containsOnly("401 unauthorized");
+        assertThat(rig.node.call("POST", StripeRig.PATH, body).status()).isEqualTo(401);
+        expect("pending 10000");
 
         String rotating = signature("whsec_other", now, body) + "," + signature(OLD_SECRET, now, body) + ",v0=00";
         assertThat(Webhook.constructEvent(body, "t=" + now + "," + rotating, OLD_SECRET).getType()).isNotNull();
-        assertThat(send(body, now, rotating)).isEqualTo("200 applied");
-        assertThat(state()).isEqualTo("succeeded 0 0");
+        assertThat(rig.send(body, now, rotating)).isEqualTo("200 applied");
+        expect("succeeded 10000");
     }
 
     @Test
-    void attemptsAuthorisationsAndOtherBusinessChangeNothing() {
-        var connectTest = event("payment_intent.succeeded", intent(500, OURS));
-        connectTest.setAccount("acct_1");
-        chargeAtStripe = charge(false, OURS);
-        assertThat(List.of(send("payment_intent.payment_failed", intent(0, OURS)),
-                send("charge.failed", charge(false, OURS)), send("charge.succeeded", charge(false, OURS)),
-                send("payment_intent.amount_capturable_updated", intent(0, OURS)),
-                send("refund.created", refund("re_release", 500, "succeeded", NONE)),
-                send("refund.created", refund("re_1", 100, "pending", OURS)),
-                send("charge.dispute.created", dispute(500, "warning_needs_response")),
-                send("charge.dispute.closed", dispute(500, "warning_closed")),
-                send("customer.created", new com.stripe.model.Customer()),
-                send("payment_intent.succeeded", intent(500, NONE)), send(connectTest.toJson())))
-                .containsOnly("200 ignored");
-        assertThat(state()).isEqualTo("pending 0 0");
-        assertThat(send("payment_intent.canceled", intent(0, Map.of("payledger_payment", id))))
-                .isEqualTo("200 applied");
-        assertThat(state()).isEqualTo("failed 0 0");
-        assertThat(exceptions()).isEqualTo("[]");
+    void whatMovedNothingIsIgnored() {
+        Sale sale = sale().decline().authorize();
+        sale.close(sale.inquire(500), "prevented", 0);
+        rig.account.emit("customer.created", new com.stripe.model.Customer());
+        assertThat(rig.push()).containsOnly("200 ignored");
+        rig.account.connected = "acct_1";
+        sale().pay();
+        List<Event> tests = rig.account.take();
+        tests.forEach(event -> event.setLivemode(false));
+        assertThat(rig.send(tests)).containsOnly("200 ignored");
+        expect("pending 10000");
     }
 
     @Test
-    void refundsCountOnceEachAndRunningTotalsNever() {
-        send("charge.captured", charge(true, OURS));
-        Charge total = charge(true, OURS);
-        total.setAmountRefunded(300L);
-        assertThat(send("charge.refunded", total)).isEqualTo("200 ignored");
-        var embedded = new RefundCollection();
-        embedded.setData(List.of(refund("re_2", 200, "succeeded", NONE), refund("re_1", 100, "succeeded", NONE)));
-        total.setRefunds(embedded);
-        send("refund.created", refund("re_1", 100, "succeeded", NONE));
-        assertThat(state()).isEqualTo("succeeded 100 0");
-        send("charge.refunded", total);
-        assertThat(state()).isEqualTo("succeeded 300 0");
-        send("refund.failed", refund("re_2", 200, "failed", NONE));
-        send("refund.updated", refund("re_2", 200, "succeeded", NONE));
-        assertThat(state()).isEqualTo("succeeded 100 0");
-
-        node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':50,'refund':'own'}");
-        send("refund.created", refund("re_3", 50, "succeeded", Map.of("payledger_refund", "own")));
-        assertThat(state()).isEqualTo("succeeded 150 0");
-        assertThat(node.balance("c")).isEqualTo(650);
-    }
-
-    @Test
-    void aRefundThatIsGivenTheLedgersIdLaterIsStillCountedOnce() {
-        String own = node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':50}").text("id");
-        send("refund.created", refund("re_1", 50, "succeeded", OURS));
-        assertThat(state()).isEqualTo("succeeded 50 0");
-
-        Map<String, String> labelled = new HashMap<>(OURS);
-        labelled.put("payledger_refund", own);
-        Event update = event("refund.updated", refund("re_1", 50, "succeeded", labelled));
-        var json = (ObjectNode) Json.mapper().readTree(update.toJson());
-        json.withObject("/data/previous_attributes/metadata").putNull("payledger_refund");
-        assertThat(send(json.toString())).isEqualTo("200 applied");
-        assertThat(state()).isEqualTo("succeeded 50 0");
-    }
-
-    @Test
-    void aRefundInAnotherCurrencyIsListedAndMovesNothing() {
-        Refund yen = refund("re_yen", 300, "succeeded", OURS);
-        yen.setCurrency("jpy");
-        assertThat(send("refund.created", yen)).isEqualTo("200 exception");
-        assertThat(state()).isEqualTo("pending 0 0");
-        assertThat(exceptions()).contains("contradiction", "300 JPY");
-    }
-
-    @Test
-    void whatComesBeforeItsPaymentIsComparedWithItToo() {
-        Map<String, String> later = Map.of("payledger_key", "later");
-        Refund yen = refund("re_yen", 300, "succeeded", later);
-        yen.setCurrency("jpy");
-        var euros = dispute(100, "needs_response");
-        euros.setCurrency("eur");
-        euros.setMetadata(later);
-        assertThat(List.of(send("refund.created", yen), send("charge.dispute.created", euros),
-                send("refund.created", refund("re_1", 7, "succeeded", later)),
-                send("payment_intent.succeeded", intent(350, later)))).containsOnly("202 parked");
-        node.pay("later", 400);
-        assertThat(node.balance("c")).isEqualTo(107);
-        assertThat(node.balance("disputes:USD")).isZero();
-        assertThat(exceptions()).contains("300 JPY", "100 EUR", "350 USD");
+    void aRefundBetweenTwoCapturesCounts() {
+        Sale sale = sale().authorize().captureSome(4_000);
+        sale.refund(2_500);
+        rig.push();
+        expect("succeeded 1500");
+        sale.capture(5_000);
+        rig.push();
+        expect("succeeded 6500");
     }
 
     @ParameterizedTest
-    @CsvSource({"2024-06-20, 600, 200 exception, 0", "2024-06-20, 500, 200 applied, 100",
-            "2025-03-31.basil, 600, 200 applied, 100"})
-    void theRestOfAPartialCaptureIsARefundOnlyOfTheWhole(String version, long whole, String answer, long refunded) {
-        Charge partial = charge(true, OURS);
-        partial.setAmount(whole);
-        partial.setAmountCaptured(whole - 100);
-        chargeAtStripe = partial;
-        Event event = event("refund.created", refund("re_1", 100, "succeeded", NONE));
-        event.setApiVersion(version);
-        assertThat(send(event.toJson())).isEqualTo(answer);
-        assertThat(node.balance("c")).isEqualTo(500 + refunded);
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void theRestOfAPartialCaptureIsNoRefundButOneOfTheSameAmountIs(boolean withApi, boolean oldSdk) throws IOException {
+        restart(withApi, false);
+        Sale sale = oldSdk ? sale().authorize().captureWithOldSdk(7_000) : sale().authorize().capture(7_000);
+        rig.send(rig.account.take().reversed());
+        expect("succeeded 7000");
+        assertThat(rig.node.get("/v1/payments/" + id).json().required("refunds")).isEmpty();
+        sale.refund(3_000);
+        rig.push();
+        expect("succeeded 4000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withoutTheCapturesEventTheBalanceTransactionTellsThemApart(boolean oldSdk) {
+        if (oldSdk) sale().authorize().captureWithOldSdk(7_000);
+        else
+            sale().authorize().capture(7_000).refund(3_000);
+        pushOnly("payment_intent.succeeded", "refund.created");
+        expect(oldSdk ? "succeeded 7000" : "succeeded 4000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"needs_response, lost, 4000", "needs_response, won, 4000", "needs_response, won, 10000",
+            "prevented, prevented, 0"})
+    void aDisputeFollowsTheFunds(String opened, String closed, long reinstated) {
+        Sale sale = sale().pay();
+        sale.close(sale.withdraw(sale.inquire(10_000), opened), closed, reinstated);
+        rig.push();
+        expect("succeeded " + reinstated);
+        assertThat(rig.node.balance("disputes:USD")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lost, 3680, 0.92, 4000", "lost, 3600, , 4000", "won, 8800, , 10000", "won, 8800, 0.88, 10000"})
+    void soDoesOneThatSettlesInAnotherCurrency(String closed, long back, @Nullable BigDecimal rate, long kept) {
+        Sale sale = sale().pay();
+        Dispute dispute = sale.inquire(10_000);
+        var returned = rig.account.book("dispute_reversal", back, "eur");
+        returned.setExchangeRate(rate);
+        dispute.setBalanceTransactions(List.of(rig.account.book("dispute", -9_000, "eur"), returned));
+        sale.close(dispute, closed, 0);
+        rig.push();
+        expect("succeeded " + kept);
     }
 
     @Test
-    void aDisputeIsTracedThroughItsChargeAndMayBeWonLate() {
-        chargeAtStripe = null;
-        assertThat(send("charge.dispute.created", dispute(400, "needs_response"))).isEqualTo("503 unavailable");
-        Charge unlabelled = charge(true, NONE);
-        unlabelled.setPaymentIntentObject(intent(500, OURS));
-        chargeAtStripe = unlabelled;
-        send("charge.dispute.funds_withdrawn", dispute(400, "needs_response"));
-        assertThat(node.balance("disputes:USD")).isEqualTo(400);
-        send("charge.dispute.closed", dispute(400, "lost"));
-        assertThat(node.balance("c")).isEqualTo(900);
-        send("charge.dispute.funds_reinstated", dispute(400, "won"));
-        assertThat(state()).isEqualTo("succeeded 0 0");
-        assertThat(node.balance("c")).isEqualTo(500);
+    void aDebitThatBouncesGoesBackAndMayBeTriedAgain() {
+        Sale sale = sale().submitDebit();
+        rig.push();
+        expect("pending 10000");
+        sale.bounce();
+        pushOnly("payment_intent.payment_failed");
+        expect("failed 0");
+        sale.pay();
+        rig.push();
+        expect("succeeded 10000");
     }
 
     @Test
-    void whatCannotBeMatchedIsKeptOrListed() {
-        node.close();
-        stripe.close();
-        stripe = new Stripe(new StripeConfig(List.of(SECRET), null, null, null, null), InstantSource.system());
-        node = serve(stripe);
-        assertThat(send("payment_intent.succeeded", intent(500, Map.of("payledger_key", "later"))))
-                .isEqualTo("202 parked");
-        assertThat(List.of(send("charge.dispute.created", dispute(400, "needs_response")),
-                send("payment_intent.succeeded", intent(500, Map.of("payledger_payment", "pay_typo"))),
-                send("payment_intent.succeeded", intent(300, OURS)))).containsOnly("200 exception");
-        assertThat(exceptions()).contains("py_1", "dispute.opened du_1 for 400", "pay_typo",
-                "of a payment of 300 USD, but the payment is for 500 USD");
+    void aHealthyDebitMayTakeDays() throws InterruptedException {
+        // These come later on both shards, so a sweep that lists them all has passed the debit.
+        IntStream.range(0, 20).forEach(i -> rig.pay("silent" + i, 1));
+        sale().submitDebit();
+        rig.push();
+        rig.ledger.skip(Duration.ofDays(4));
+        await(() -> {
+            rig.background.thread().execute(() -> List.of(0, 1).forEach(shard -> new Janitor(rig.background.gateway(), shard).run()));
+            return rig.exceptions().size() >= 20;
+        });
+        assertThat(rig.exceptions()).asString().contains("pending_too_long").doesNotContain(id);
     }
 
     @Test
-    void malformedEventsAreRefused() {
-        var negative = refund("re_1", -5, "succeeded", OURS);
-        var fraction = refund("re_1", 150, "succeeded", OURS);
-        fraction.setCurrency("isk");
-        assertThat(List.of(send("{"), send("[]"), send(""), send("{\"type\":\"refund.created\"}"),
-                send("refund.created", negative), send("refund.created", fraction),
-                send("refund.created", refund("", 5, "succeeded", OURS)))).containsOnly("400 invalid_request");
+    void anUnrelatedConnectedAccountMovesNothing() {
+        rig.account.connected = "acct_other";
+        sale().authorize().cancel();
+        rig.sale("k", 300).pay().refund(300);
+        rig.push();
+        assertThat(rig.state("k")).isEqualTo("pending 10000");
+        rig.account.connected = "acct_ours";
+        new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", id)).pay().refund(100);
+        rig.account.connected = "acct_other";
+        sale().pay().refund(10_000);
+        rig.push();
+        assertThat(rig.state("k")).isEqualTo("succeeded 9900");
+        assertThat(rig.exceptions()).asString().contains("acct_other");
+    }
+
+    @Test
+    void onlyWhatWasCapturedInThePaymentsCurrencyIsConfirmed() {
+        new Sale(rig.account, 10_000, "jpy", Map.of("payledger_key", "k")).pay().refund(300);
+        assertThat(rig.push()).contains("200 exception");
+        expect("pending 10000", "contradiction");
+        rig.sale("k", 100).pay();
+        rig.push();
+        expect("succeeded 100", "contradiction");
+    }
+
+    @Test
+    void aSecondChargeAndItsRefundLeaveTheSaleStanding() {
+        sale().pay();
+        sale().pay().refund(10_000);
+        rig.send(rig.account.take().reversed());
+        expect("succeeded 10000", "second_charge");
+    }
+
+    @Test
+    void aRefundCountsOnceWhateverItIsLabelled() {
+        Sale sale = sale().pay();
+        rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':300,'refund':'own'}");
+        Refund refund = sale.refund(300, "succeeded", Map.of("payledger_refund", "typo"));
+        sale.label(refund, "own");
+        sale.label(refund, "other");
+        rig.push();
+        expect("succeeded 9700");
+        sale.finish(refund, false);
+        rig.push();
+        expect("succeeded 10000");
+    }
+
+    @Test
+    void alsoIfOnlyTheEditTellsOfItsFormerLabel() {
+        Sale sale = sale().pay();
+        rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':300,'refund':'own'}");
+        sale.label(sale.refund(300, "succeeded", Map.of("payledger_refund", "own")), "other");
+        pushOnly("charge.succeeded", "refund.updated");
+        expect("succeeded 9700");
+    }
+
+    @Test
+    void aPendingRefundCountsOnceStripeHasTakenTheMoney() {
+        Sale sale = sale().pay();
+        rig.push();
+        Refund refund = sale.refund(300, "pending", Map.of());
+        ObjectNode unfunded = (ObjectNode) Json.mapper().readTree(rig.account.take().getFirst().toJson());
+        unfunded.withObject("/data/object").remove("balance_transaction");
+        rig.send(unfunded.toString());
+        expect("succeeded 10000");
+        rig.account.emit("refund.updated", refund);
+        rig.push();
+        expect("succeeded 9700");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunningTotalThatNoRefundExplainsIsFetchedOrListed(boolean withApi) throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().pay();
+        var embedded = new RefundCollection();
+        embedded.setData(List.of(sale.refund(300)));
+        pushOnly("charge.refunded");
+        if (!withApi) {
+            expect("succeeded 10000", "unmatched");
+            sale.charge.setRefunds(embedded);
+            rig.account.emit("charge.refunded", sale.charge);
+            rig.push();
+        }
+        expect("succeeded 9700");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aThinEventIsFetchedOrListed(boolean withApi) throws IOException {
+        restart(withApi, false);
+        String thin = "{'id':'evt_1','object':'v2.core.event','type':'v1.refund.created','livemode':true,"
+                + "'created':'2027-01-01T00:00:00.000Z','related_object':{'id':'" + sale().pay().refund(300).getId()
+                + "','type':'refund','url':'/v1/customers/cus_1'}}";
+        assertThat(rig.send(TestNode.json(thin))).isEqualTo(withApi ? "200 applied" : "200 exception");
+        if (withApi) expect("succeeded 9700");
+        else
+            expect("pending 10000", "unfollowed");
+    }
+
+    @Test
+    void aChargeIsLookedUpOnlyIfNoEventHasToldOfIt() {
+        Sale sale = sale().pay();
+        rig.account.take();
+        sale.refund(100);
+        sale.withdraw(sale.inquire(200), "needs_response");
+        sale.refund(400);
+        rig.push();
+        expect("succeeded 9300");
+        assertThat(rig.account.lookUps).containsExactly("/v1/charges/" + sale.charge.getId());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"404, 200 exception", "403, 200 exception", "401, 503 unavailable", "429, 503 unavailable",
+            "500, 503 unavailable", "<html>, 503 unavailable"})
+    void aLookUpThatCannotSucceedIsAnExceptionUntilTheChargeIsHeardOf(String stripes, String ours) {
+        Sale sale = sale().pay();
+        List<Event> late = rig.account.take();
+        sale.refund(300);
+        rig.answers = _ -> stripes;
+        assertThat(pushOnly("refund.created")).containsExactly(ours);
+        if (ours.startsWith("503")) return;
+        expect("pending 10000", "unmatched");
+        rig.send(late);
+        expect("succeeded 9700");
+    }
+
+    @Test
+    void aChargeThatNamesNoPaymentIsListedUntilItDoes() {
+        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of()).pay();
+        sale.refund(300);
+        assertThat(rig.push()).containsOnlyOnce("200 ignored");
+        expect("pending 10000", "unmatched");
+        sale.charge.setMetadata(Map.of("payledger_key", "k"));
+        rig.account.emit("charge.updated", sale.charge);
+        rig.push();
+        expect("succeeded 9700");
+    }
+
+    @Test
+    void unlessTheAccountIsSharedWithAnotherSystem() throws IOException {
+        restart(true, true);
+        new Sale(rig.account, 10_000, "usd", Map.of()).pay().refund(300);
+        assertThat(rig.push()).containsOnly("200 ignored");
+        expect("pending 10000");
+    }
+
+    @Test
+    void aChargeStaysWithItsPaymentWhenItsMetadataIsEditedOrTheKeyIsUsedAgain() {
+        rig.pay("other", 10_000);
+        Sale sale = sale().pay();
+        rig.push();
+        sale.charge.setMetadata(Map.of("payledger_key", "other"));
+        sale.refund(300);
+        rig.push();
+        expect("succeeded 9700", "contradiction");
+        assertThat(rig.state("other")).isEqualTo("pending 10000");
+        rig.ledger.skip(Duration.ofDays(90));
+        sale.withdraw(sale.inquire(700), "needs_response");
+        rig.push();
+        assertThat(rig.node.balance("k")).isEqualTo(9_000);
+    }
+
+    @Test
+    void aMalformedEventIsRefusedAndListedIfItMayHaveMovedMoney() {
+        assertThat(List.of(rig.send("{"), rig.send("[]"), rig.send(""), rig.send("{\"type\":\"refund.created\"}")))
+                .containsOnly("400 invalid_request");
+        expect("pending 10000");
+        sale().pay().refund(-5);
+        new Sale(rig.account, 10_000, "isk", Map.of()).pay().refund(150);
+        assertThat(pushOnly("refund.created")).containsOnly("400 invalid_request");
+        assertThat(rig.exceptionKinds()).containsExactly("unfollowed", "unfollowed");
     }
 
     @ParameterizedTest
     @CsvSource({"usd,1050,1050", "jpy,500,500", "isk,50000,500", "ugx,50000,500", "mga,500,50000", "kwd,1230,1230",
             "huf,1000,1000"})
     void amountsBecomeIsoMinorUnits(String currency, long stripes, long ours) {
-        var refund = refund("re_1", stripes, "succeeded", NONE);
-        refund.setCurrency(currency);
-        assertThat(StripeMoney.of(Json.mapper().readTree(refund.toJson()), "amount").amount()).isEqualTo(ours);
-    }
-
-    @Test
-    void theListIsAskedForAsStripesLibraryWouldAsk() throws StripeException {
-        stripe.eventList(Runnable::run).orElseThrow().read(new EventList.Window(5, 9, true), "evt_1", 250).join();
-        StripeClient.builder().setApiBase(api.url().toString()).setApiKey(FakeProcessor.API_KEY).build().v1().events()
-                .list(EventListParams.builder().setLimit(100L).setDeliverySuccess(false).setStartingAfter("evt_1")
-                        .setCreated(EventListParams.Created.builder().setGte(5L).setLt(9L).build())
-                        .addAllType(Meaning.TYPES).build());
-        assertThat(listings).hasSize(2);
-        assertThat(listings.getFirst()).isEqualTo(listings.getLast());
-    }
-
-    @Test
-    void healingPagesThroughStripesList() throws InterruptedException {
-        for (int i = 0; i < 250; i++) {
-            Event event = event("refund.created", refund("re_" + i, 1, "succeeded", i % 50 == 0 ? NONE : OURS));
-            event.setCreated(Webhook.Util.getTimeNow() - 3_000);
-            newestFirst.add(event);
-        }
-        var loop = new DefaultEventLoop();
-        try (var _ = new Healer(stripe.eventList(loop).orElseThrow(), HealingConfig.DEFAULT,
-                new Healer.Host(new BackgroundGateway(ledger.gateway(loop), loop), () -> true, InstantSource.system(),
-                        new SimpleMeterRegistry()))) {
-            await(() -> state().equals("succeeded 250 0"));
-        } finally {
-            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        }
-        assertThat(listings).anyMatch(query -> query.containsKey("starting_after"));
+        String intent = new Sale(rig.account, stripes, currency, Map.of()).intent.toJson();
+        assertThat(StripeMoney.of(Json.mapper().readTree(intent), "amount").amount()).isEqualTo(ours);
     }
 }

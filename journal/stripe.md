@@ -1,0 +1,54 @@
+# Following Stripe's money
+
+## The problem
+
+The first adapter read each event alone, guessed from its name and status, and trusted its metadata. Reading it against
+Stripe's documentation gave eleven ways to end with the wrong money. The tests for them were written first: 31 of 48
+failed against that adapter, and so did the first story of both random runs.
+
+Three of the cases cannot be decided from one event at all:
+
+- A refund names its charge and not its payment.
+- A capture under an older API version makes a refund of the uncaptured rest, which looks like any other. The event's
+  `api_version` is the endpoint's, and says nothing of the capture's.
+- `captured` stays false between several captures, so it does not mean that nothing was captured.
+
+## Options
+
+None was measured. The costs are by arithmetic.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Fetch the charge for every event, and apply its present state | One read at Stripe for each event, of 25 a second | It needs an API key, and an outage at Stripe stops every webhook. The present state does not show which refund was a release |
+| An index from charge to payment, inside the ledger | A row for each charge, a table, and its part in moving slots | It does not hold a refund that comes before its charge, so without an API key the result would depend on the order |
+| **A file for each charge, in a register** | A read and a write for each event that says something new | Chosen |
+
+Registers never move with slots, so the number of shards that hold files is fixed when the first is written. That is a
+poor spread for a ledger that grows a hundredfold, but Stripe allows an account 100 requests a second. In return the
+ledger's state machine knows nothing of Stripe's quirks, and they can be mended without a new version of its rules.
+
+The earlier choice, in [healing.md](healing.md), was to store nothing and ask Stripe. It is what made 120 refunds cost
+20,000 requests.
+
+## Telling a release from a refund
+
+In order: the balance transaction's `reporting_category`; the same API request as the capture; what the capture's event
+says was refunded by it. With none of these the refund waits, as an exception. Counting the release as a refund of a
+charge of the whole amount, as Stripe's own books do, gives the same money, but leaves the merchant with too much for as
+long as the release's event is missing.
+
+It is not known whether a live `charge.captured` event already shows the release in `amount_refunded`. That is why it is
+the last of the three.
+
+## What is ignored
+
+A charge that names no payment used to be ignored, as some other system's. But a forgotten label looks the same, so it is
+now an exception, and an account that is really shared says so. An exception for a refund that waits is listed at once
+and withdrawn when its charge comes. Listing it only after a delay would be quieter, but needs a sweep over the files.
+
+## Connected accounts
+
+Refusing every connected account's charge that names only a key is the only rule that can never move the wrong payment.
+It would also stop every platform that followed the manual. The rule chosen follows such a charge only if its amount is
+the payment's and nobody better has spoken. An unrelated account with the same key and the same amount can still confirm
+a payment whose own charge never sends any event.

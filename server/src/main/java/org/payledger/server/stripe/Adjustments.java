@@ -1,0 +1,73 @@
+package org.payledger.server.stripe;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.payledger.ledger.model.Fact;
+import org.payledger.server.stripe.Adjustment.Nature;
+import org.payledger.server.stripe.Adjustment.Origin;
+import org.payledger.server.stripe.ChargeState.Release;
+import org.payledger.server.stripe.ChargeState.Stage;
+
+/** A charge's refunds and disputes, and the rule for which of them moved the payment's money. */
+final class Adjustments {
+    enum Verdict {
+        COUNTS,
+        /** It moved nothing, or only released an amount that was never captured. */
+        VOID,
+        /** More must be known of the charge first. */
+        WAITS
+    }
+
+    private final ChargeState charge;
+    private final List<Adjustment> refunds;
+    private final Map<String, Nature> natures = new HashMap<>();
+    private final String release;
+
+    Adjustments(ChargeState charge, List<Adjustment> all) {
+        this.charge = charge;
+        refunds = all.stream().filter(Adjustment::isRefund).toList();
+        for (Adjustment refund : refunds) {
+            Origin origin = refund.origin();
+            boolean madeByCapture = refund.amount() == charge.rest() && !origin.apiRequest().isEmpty()
+                    && origin.apiRequest().equals(charge.captureRequest());
+            // The release of an authorisation cannot fail.
+            Nature nature = origin.nature() != Nature.UNKNOWN
+                    ? origin.nature()
+                    : madeByCapture ? Nature.RELEASE : refund.type() == Fact.Type.REFUND_FAILED ? Nature.GENUINE : Nature.UNKNOWN;
+            natures.merge(refund.id(), nature, (one, other) -> one.compareTo(other) >= 0 ? one : other);
+        }
+        // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
+        release = refunds.stream()
+                .filter(refund -> natures.get(refund.id()) == Nature.RELEASE || (charge.restWasRefunded() && mayBeRelease(refund)))
+                .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
+                        .thenComparingLong(refund -> refund.origin().created()))
+                .map(Adjustment::id).orElse("");
+    }
+
+    /** Whether only its balance transaction can tell for certain that it is a refund. */
+    boolean mayBeRelease(Adjustment one) {
+        return one.isRefund() && one.amount() == charge.rest() && natures.get(one.id()) == Nature.UNKNOWN
+                && charge.release() != Release.NONE_AFTER_SEVERAL_CAPTURES;
+    }
+
+    Verdict of(Adjustment one) {
+        if (one.type() == null) return Verdict.VOID;
+        if (!charge.currency().isEmpty() && !charge.currency().equals(one.currency())) return Verdict.WAITS;
+        if (!one.isRefund() || natures.get(one.id()) == Nature.GENUINE) return Verdict.COUNTS;
+        if (one.id().equals(release) || natures.get(one.id()) == Nature.RELEASE || charge.failed()) return Verdict.VOID;
+        if (charge.stage() == Stage.AUTHORIZED) return Verdict.WAITS;
+        boolean undecided = release.isEmpty() && charge.release() == Release.UNKNOWN && mayBeRelease(one);
+        return undecided ? Verdict.WAITS : Verdict.COUNTS;
+    }
+
+    /** Whether the charge's running total holds refunds that no event has described. */
+    boolean lacksRefunds() {
+        long known = refunds.stream().collect(Collectors.toMap(Adjustment::id, Adjustment::amount, Math::max)).values()
+                .stream().reduce(0L, (sum, amount) -> Math.min(sum + amount, charge.refunded()));
+        long released = release.isEmpty() && charge.restWasRefunded() ? charge.rest() : 0;
+        return charge.holdsMoney() && charge.refunded() > known + released;
+    }
+}

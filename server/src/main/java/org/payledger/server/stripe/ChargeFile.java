@@ -1,0 +1,161 @@
+package org.payledger.server.stripe;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
+import org.payledger.server.stripe.Adjustment.Nature;
+import org.payledger.server.stripe.Adjustment.Origin;
+import org.payledger.server.stripe.Adjustments.Verdict;
+
+/**
+ * What is remembered of one charge, so that its events mean the same in any order. One thread uses it.
+ *
+ * <p>Its writes and the ledger's are separate, and either may be the last before a crash. So an entry is marked as
+ * {@code sent} before the ledger hears of it, and stops being {@code owed} only afterwards.
+ */
+final class ChargeFile {
+    /** Each event rewrites the file, so its size is bounded. */
+    private static final int MAX_ENTRIES = 500;
+
+    private static final int FORMAT = 1;
+
+    /**
+     * @param owed whether the ledger may still lack it, although its event was acknowledged
+     * @param sent whether the ledger may have it
+     */
+    record Entry(Adjustment adjustment, boolean owed, boolean sent) {}
+
+    /**
+     * The stored form.
+     *
+     * @param payment the id that {@code name} was found to mean, or empty. It outlives a key
+     * @param vouched whether an object named the payment by id, which an unrelated account cannot do by chance
+     * @param fetched whether Stripe has been asked for the charge
+     * @param listed the exceptions that may be open for it
+     */
+    record Stored(int format, @Nullable PaymentName name, String payment, boolean vouched, boolean fetched,
+            ChargeState state, List<Entry> entries, List<String> listed) {
+        static final Stored EMPTY = new Stored(FORMAT, null, "", false, false, ChargeState.UNKNOWN, List.of(),
+                List.of());
+    }
+
+    final String account;
+    final String id;
+    @Nullable
+    PaymentName name;
+    String payment;
+    boolean vouched;
+    boolean fetched;
+    ChargeState state;
+    final List<String> listed;
+
+    private final List<Entry> entries;
+
+    ChargeFile(String account, String id, Stored stored) {
+        if (stored.format != FORMAT) throw new IllegalStateException("a charge's file has format " + stored.format);
+        this.account = account;
+        this.id = id;
+        name = stored.name;
+        payment = stored.payment;
+        vouched = stored.vouched;
+        fetched = stored.fetched;
+        state = stored.state;
+        entries = new ArrayList<>(stored.entries);
+        listed = new ArrayList<>(stored.listed);
+    }
+
+    /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
+    Stored stored() {
+        return new Stored(FORMAT, name, payment, vouched, fetched, state,
+                entries.stream().limit(MAX_ENTRIES).toList(), listed.stream().limit(MAX_ENTRIES).toList());
+    }
+
+    /** Adds what an object says of the charge and its adjustments. Its name is the caller's to judge. */
+    void add(Sighting sighting) {
+        state = state.join(sighting.state());
+        for (Adjustment added : sighting.adjustments()) {
+            if (entries.stream().noneMatch(entry -> entry.adjustment.saysSameAs(added))) {
+                entries.add(new Entry(added, true, false));
+                continue;
+            }
+            // It is delivered again, since only the ledger knows what a restore or a forced quorum has lost.
+            entries.replaceAll(entry -> entry.adjustment.saysSameAs(added)
+                    ? new Entry(entry.adjustment.learning(added.origin()), true, entry.sent)
+                    : entry);
+        }
+    }
+
+    void learn(String refund, Nature nature) {
+        change(one -> one.id().equals(refund) ? one.learning(new Origin(nature, 0, "", "")) : one);
+    }
+
+    /** Everything goes to the payment that the file names now. */
+    void oweAll() {
+        entries.replaceAll(entry -> new Entry(entry.adjustment, true, entry.sent));
+    }
+
+    Adjustments adjustments() {
+        return new Adjustments(state, all());
+    }
+
+    List<Adjustment> all() {
+        return entries.stream().map(Entry::adjustment).toList();
+    }
+
+    boolean isFull() {
+        return entries.size() >= MAX_ENTRIES;
+    }
+
+    /** The refunds and disputes that moved money, or may have, and that the ledger may lack. */
+    List<Adjustment> owed() {
+        Adjustments verdicts = adjustments();
+        return entries.stream().filter(entry -> entry.owed && verdicts.of(entry.adjustment) != Verdict.VOID)
+                .map(Entry::adjustment).toList();
+    }
+
+    /** Those of {@link #owed} that cannot be delivered yet. */
+    List<Adjustment> waiting() {
+        Adjustments verdicts = adjustments();
+        return owed().stream().filter(one -> name == null || verdicts.of(one) == Verdict.WAITS).toList();
+    }
+
+    boolean lacksRefunds() {
+        return !isFull() && adjustments().lacksRefunds();
+    }
+
+    /** What the ledger must be told now. It marks those entries as sent. */
+    List<Notice> send() {
+        if (name == null) return List.of();
+        Adjustments verdicts = adjustments();
+        List<Notice> notices = new ArrayList<>(state.notice(charge(state.currency())).stream().toList());
+        entries.replaceAll(entry -> {
+            Adjustment one = entry.adjustment;
+            Verdict verdict = verdicts.of(one);
+            if (verdict == Verdict.VOID && entry.sent) one.voided().notice(charge(one.currency())).ifPresent(notices::add);
+            if (verdict != Verdict.COUNTS || !entry.owed) return entry;
+            one.notice(charge(one.currency())).ifPresent(notices::add);
+            return new Entry(one, true, true);
+        });
+        return notices;
+    }
+
+    /** Notes that the ledger has what {@link #send} returned. */
+    void delivered() {
+        Adjustments verdicts = adjustments();
+        entries.replaceAll(entry -> entry.sent && verdicts.of(entry.adjustment) == Verdict.COUNTS
+                ? new Entry(entry.adjustment, false, true)
+                : entry);
+    }
+
+    private Charge charge(String currency) {
+        return new Charge(account, id, currency, state.amount(), state.captured(), state.created(),
+                vouched || account.isEmpty());
+    }
+
+    private void change(UnaryOperator<Adjustment> change) {
+        entries.replaceAll(entry -> new Entry(change.apply(entry.adjustment), entry.owed, entry.sent));
+    }
+}

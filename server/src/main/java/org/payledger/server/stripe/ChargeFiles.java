@@ -1,0 +1,64 @@
+package org.payledger.server.stripe;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Register;
+import org.payledger.server.routing.BackgroundGateway;
+
+/**
+ * Keeps each charge's file in a register. Registers never move, so the files are spread over the shards that the ledger
+ * had when it first heard from Stripe. Any thread may use it, and its calls block.
+ */
+final class ChargeFiles {
+    private static final String SHARDS = "stripe/shards";
+    private static final Codec<ChargeFile.Stored> CODEC = Codec.of(ChargeFile.Stored.class);
+
+    private volatile int shards;
+
+    /** One reading of a file. */
+    static final class Opened {
+        final ChargeFile file;
+
+        private final BackgroundGateway ledger;
+        private final int shard;
+        private final String name;
+        private Register saved;
+
+        private Opened(ChargeFile file, BackgroundGateway ledger, int shard, String name, Register saved) {
+            this.file = file;
+            this.ledger = ledger;
+            this.shard = shard;
+            this.name = name;
+            this.saved = saved;
+        }
+
+        /** Returns false if another node has changed the file since it was read. */
+        boolean save() {
+            byte[] value = CODEC.encode(file.stored());
+            if (file.id.isEmpty() || Arrays.equals(value, saved.value())) return true;
+            var set = ledger.call(gateway -> gateway.compareAndSet(shard, name, saved.version(), value)).join();
+            set.ifPresent(register -> saved = register);
+            return set.isPresent();
+        }
+    }
+
+    /** An object that names no charge gets an empty file, which is not kept. */
+    Opened open(BackgroundGateway ledger, String account, String charge) {
+        String name = "stripe/charge/" + account + "/" + charge;
+        int shard = charge.isEmpty() ? 0 : Math.floorMod(name.hashCode(), shards(ledger));
+        Register saved = charge.isEmpty() ? Register.UNSET : ledger.call(gateway -> gateway.register(shard, name)).join();
+        ChargeFile.Stored stored = saved.version() == 0 ? ChargeFile.Stored.EMPTY : CODEC.decode(saved.value());
+        return new Opened(new ChargeFile(account, charge, stored), ledger, shard, name, saved);
+    }
+
+    private int shards(BackgroundGateway ledger) {
+        if (shards == 0) {
+            Register first = ledger.call(gateway -> gateway
+                    .compareAndSet(SHARDS, 0, ByteBuffer.allocate(Integer.BYTES).putInt(gateway.shards()).array())
+                    .thenCompose(_ -> gateway.register(SHARDS))).join();
+            shards = ByteBuffer.wrap(first.value()).getInt();
+        }
+        return shards;
+    }
+}

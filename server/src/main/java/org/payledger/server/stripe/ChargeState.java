@@ -1,0 +1,145 @@
+package org.payledger.server.stripe;
+
+import java.util.Optional;
+import java.util.Set;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Notice;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What events say of a charge itself. Every field only grows, so they may be joined in any order. Amounts are in ISO
+ * minor units, and a number that is not known is 0.
+ *
+ * @param currency empty until some event has described the charge
+ * @param created in microseconds. An intent's event gives only its own time, which is later
+ * @param declined whether the attempt failed. That ends a payment only if the money had been under way
+ * @param refunded the largest running total of refunds
+ * @param captureRequest the API request that made the final capture, or empty
+ */
+record ChargeState(String currency, long amount, long captured, long created, Stage stage, boolean declined,
+        long refunded, Release release, String captureRequest) {
+    static final ChargeState UNKNOWN = new ChargeState("", 0, 0, 0, Stage.AUTHORIZED, false, 0, Release.UNKNOWN, "");
+
+    /** Stripe books these when it submits them, and learns days later whether they were paid. */
+    private static final Set<String> DEBITS = Set.of("ach_debit", "acss_debit", "au_becs_debit", "bacs_debit",
+            "nz_bank_account", "payto", "sepa_debit", "sofort", "us_bank_account");
+
+    /** Stored by ordinal. A later constant supersedes an earlier one. */
+    enum Stage {
+        AUTHORIZED, PROCESSING, COLLECTED, ENDED
+    }
+
+    /**
+     * Whether Stripe made a refund of the part that was not captured, as it does for a capture under an API version
+     * before 2025-03-31. Stored by ordinal, and a later constant is the better evidence.
+     */
+    enum Release {
+        UNKNOWN, NONE, LIKELY, NONE_AFTER_SEVERAL_CAPTURES, CERTAIN
+    }
+
+    static ChargeState ofCharge(JsonNode charge, Envelope event) {
+        String status = charge.path("status").stringValue("");
+        boolean declined = status.equals("failed") || event.is("charge.failed");
+        boolean pending = !declined && (status.equals("pending") || event.is("charge.pending"));
+        boolean closed = charge.path("captured").booleanValue(false);
+        long amount = StripeMoney.orZero(charge, "amount");
+        // A debit reads as captured while it is pending, and even after it has failed.
+        long captured = declined || pending
+                ? 0
+                : charge.hasNonNull("amount_captured") ? StripeMoney.orZero(charge, "amount_captured") : closed ? amount : 0;
+        Stage stage;
+        if (declined) {
+            boolean booked = charge.hasNonNull("balance_transaction") || charge.hasNonNull("failure_balance_transaction")
+                    || DEBITS.contains(charge.at("/payment_method_details/type").stringValue(""));
+            // With an intent, the customer may simply try another card.
+            stage = !charge.hasNonNull("payment_intent") ? Stage.ENDED : booked ? Stage.PROCESSING : Stage.AUTHORIZED;
+        } else if (pending) {
+            stage = Stage.PROCESSING;
+        } else if (closed || captured > 0) {
+            stage = Stage.COLLECTED;
+        } else {
+            boolean released = event.is("charge.expired") || charge.path("refunded").booleanValue(false);
+            stage = released ? Stage.ENDED : Stage.AUTHORIZED;
+        }
+        long refunded = StripeMoney.orZero(charge, "amount_refunded");
+        long created = Envelope.micros(charge.path("created"));
+        boolean atCapture = event.is("charge.captured");
+        Release release = atCapture
+                ? releaseAtCapture(charge, event.before(), amount - captured)
+                : !closed && captured > 0 ? Release.NONE_AFTER_SEVERAL_CAPTURES : Release.UNKNOWN;
+        return new ChargeState(StripeMoney.currency(charge), amount, captured, created == 0 ? event.time() : created,
+                stage, declined, refunded, release, atCapture ? event.request() : "");
+    }
+
+    private static Release releaseAtCapture(JsonNode charge, JsonNode before, long rest) {
+        long refunded = StripeMoney.orZero(charge, "amount_refunded");
+        String currency = StripeMoney.currency(charge);
+        if (before.hasNonNull("amount_refunded")
+                && refunded - StripeMoney.amount(before, "amount_refunded", currency) == rest) {
+            return Release.CERTAIN;
+        }
+        if (before.path("amount_captured").longValue(0) > 0 || (before.isObject()
+                && charge.at("/payment_method_details/card/multicapture/status").stringValue("").equals("available"))) {
+            return Release.NONE_AFTER_SEVERAL_CAPTURES;
+        }
+        return refunded >= rest ? Release.LIKELY : Release.NONE;
+    }
+
+    /** What an intent says of its latest charge. */
+    static ChargeState ofIntent(JsonNode intent, Envelope event) {
+        String status = intent.path("status").stringValue("");
+        boolean succeeded = status.equals("succeeded") || event.is("payment_intent.succeeded");
+        boolean declined = !succeeded
+                && (event.is("payment_intent.payment_failed") || intent.hasNonNull("last_payment_error"));
+        long received = StripeMoney.orZero(intent, "amount_received");
+        Stage stage;
+        if (status.equals("canceled") || event.is("payment_intent.canceled")) {
+            stage = Stage.ENDED;
+        } else if (succeeded || (received > 0 && !declined)) {
+            stage = Stage.COLLECTED;
+        } else if (declined) {
+            boolean booked = DEBITS.contains(intent.at("/last_payment_error/payment_method/type").stringValue(""));
+            stage = booked ? Stage.PROCESSING : Stage.AUTHORIZED;
+        } else {
+            boolean processing = status.equals("processing") || event.is("payment_intent.processing");
+            stage = processing ? Stage.PROCESSING : Stage.AUTHORIZED;
+        }
+        boolean collected = stage == Stage.COLLECTED;
+        return new ChargeState(StripeMoney.currency(intent), StripeMoney.orZero(intent, "amount"),
+                collected ? received : 0, event.time(), stage, declined, 0,
+                collected && !succeeded ? Release.NONE_AFTER_SEVERAL_CAPTURES : Release.UNKNOWN, "");
+    }
+
+    ChargeState join(ChargeState other) {
+        return new ChargeState(currency.isEmpty() ? other.currency : currency, Math.max(amount, other.amount),
+                Math.max(captured, other.captured),
+                created == 0 || (other.created != 0 && other.created < created) ? other.created : created,
+                stage.compareTo(other.stage) >= 0 ? stage : other.stage, declined || other.declined,
+                Math.max(refunded, other.refunded), release.compareTo(other.release) >= 0 ? release : other.release,
+                captureRequest.isEmpty() ? other.captureRequest : captureRequest);
+    }
+
+    boolean failed() {
+        return stage == Stage.ENDED || (declined && stage != Stage.AUTHORIZED);
+    }
+
+    /** Whether Stripe has booked money for it, and has not taken it back. */
+    boolean holdsMoney() {
+        return stage != Stage.AUTHORIZED && !failed();
+    }
+
+    /** The part of a collected charge that was not captured. */
+    long rest() {
+        return captured == 0 ? 0 : Math.max(0, amount - captured);
+    }
+
+    boolean restWasRefunded() {
+        return release == Release.LIKELY || release == Release.CERTAIN;
+    }
+
+    Optional<Notice> notice(Charge charge) {
+        if (failed()) return Optional.of(new Notice.Failed(charge));
+        if (stage == Stage.AUTHORIZED) return Optional.empty();
+        return Optional.of(stage == Stage.PROCESSING ? new Notice.Processing(charge) : new Notice.Captured(charge));
+    }
+}

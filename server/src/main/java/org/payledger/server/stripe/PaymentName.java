@@ -1,0 +1,29 @@
+package org.payledger.server.stripe;
+
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.api.Syntax;
+import org.payledger.server.http.Problem;
+import tools.jackson.databind.JsonNode;
+
+/** How an object's metadata names a payment: by its id, or by its idempotency key. */
+record PaymentName(String text, boolean byKey) {
+    static final String ID = "payledger_payment";
+    static final String KEY = "payledger_key";
+
+    static @Nullable PaymentName in(JsonNode object) {
+        String id = label(object, ID);
+        if (!id.isEmpty()) return new PaymentName(id, false);
+        String key = label(object, KEY);
+        return key.isEmpty() ? null : new PaymentName(key, true);
+    }
+
+    /** One of the ledger's fields in an object's metadata, or empty. */
+    static String label(JsonNode object, String field) {
+        if (!object.path("metadata").hasNonNull(field)) return "";
+        JsonNode value = object.path("metadata").path(field);
+        if (value.isString() && (value.stringValue().isEmpty() || Syntax.isKey(value.stringValue()))) {
+            return value.stringValue();
+        }
+        throw Problem.invalid("metadata." + field + " must be 1 to 255 printable ASCII characters");
+    }
+}

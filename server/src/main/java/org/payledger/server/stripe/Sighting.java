@@ -1,0 +1,76 @@
+package org.payledger.server.stripe;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * All that one of Stripe's objects says about one charge. It is read from the object's state, since the same state
+ * comes under several types of event.
+ *
+ * @param charge the charge's id, or empty if the object names none
+ */
+record Sighting(String charge, @Nullable PaymentName name, ChargeState state, List<Adjustment> adjustments) {
+    /** The objects that can move a payment's money. */
+    enum Kind {
+        DISPUTE("disputes"), REFUND("refunds"), CHARGE("charges"), INTENT("payment_intents");
+
+        /** Where the API keeps them. */
+        final String collection;
+
+        Kind(String collection) {
+            this.collection = collection;
+        }
+
+        static Optional<Kind> ofEvent(String type) {
+            if (type.startsWith("charge.dispute.")) return Optional.of(DISPUTE);
+            if (type.startsWith("refund.") || type.startsWith("charge.refund.")) return Optional.of(REFUND);
+            if (type.startsWith("charge.")) return Optional.of(CHARGE);
+            return type.startsWith("payment_intent.") ? Optional.of(INTENT) : Optional.empty();
+        }
+    }
+
+    static Sighting of(Kind kind, JsonNode object, Envelope event) {
+        return switch (kind) {
+            case CHARGE -> ofCharge(object, event);
+            case INTENT -> ofIntent(object, event);
+            case REFUND -> ofAdjustment(object, Adjustment.ofRefund(object, event).stream()
+                    .flatMap(refund -> refund.underEachLabel(event)).toList(), event);
+            case DISPUTE -> ofAdjustment(object, Adjustment.ofDispute(object, event).stream().toList(), event);
+        };
+    }
+
+    /** Whether there is nothing in it to apply or to remember. */
+    boolean isEmpty() {
+        return adjustments.isEmpty() && state.stage() == ChargeState.Stage.AUTHORIZED && !state.declined()
+                && (name == null || charge.isEmpty() || state.currency().isEmpty());
+    }
+
+    private static Sighting ofCharge(JsonNode charge, Envelope event) {
+        PaymentName name = PaymentName.in(charge);
+        // API versions before 2022-11-15 embed the latest refunds.
+        return new Sighting(Envelope.idOf(charge), name == null ? PaymentName.in(charge.path("payment_intent")) : name,
+                ChargeState.ofCharge(charge, event), charge.at("/refunds/data").valueStream()
+                        .flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList());
+    }
+
+    private static Sighting ofIntent(JsonNode intent, Envelope event) {
+        ChargeState state = ChargeState.ofIntent(intent, event);
+        String charge = state.declined() ? Envelope.idOf(intent.at("/last_payment_error/charge")) : "";
+        if (charge.isEmpty()) charge = Envelope.idOf(intent.path("latest_charge"));
+        if (charge.isEmpty()) charge = Envelope.idOf(intent.at("/charges/data/0"));
+        // An intent can end with no charge at all. That is an attempt of its own, and must not end another.
+        if (charge.isEmpty() && state.failed()) charge = Envelope.idOf(intent);
+        return new Sighting(charge, PaymentName.in(intent), state, List.of());
+    }
+
+    private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, Envelope event) {
+        JsonNode reference = object.path("charge");
+        Sighting charge = reference.isObject()
+                ? ofCharge(reference, event.fetched())
+                : new Sighting(Envelope.idOf(reference), null, ChargeState.UNKNOWN, List.of());
+        return new Sighting(charge.charge, charge.name == null ? PaymentName.in(object) : charge.name, charge.state,
+                adjustments);
+    }
+}

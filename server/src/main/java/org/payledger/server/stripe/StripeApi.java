@@ -1,0 +1,52 @@
+package org.payledger.server.stripe;
+
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.payledger.server.healing.Remote;
+import org.payledger.server.http.Json;
+import org.payledger.server.http.Problem;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Look-ups at Stripe. Each blocks, and is empty if the API is not configured or will never give the object. A failure
+ * that may pass is thrown as a retryable {@link Problem}.
+ */
+record StripeApi(@Nullable Remote remote) {
+    Optional<JsonNode> object(Sighting.Kind kind, String id, String account) {
+        String expand = kind == Sighting.Kind.CHARGE ? "?expand%5B%5D=payment_intent" : "";
+        return get("/v1/" + kind.collection + "/", id, expand, account);
+    }
+
+    Optional<JsonNode> balanceTransaction(String id, String account) {
+        return get("/v1/balance_transactions/", id, "", account);
+    }
+
+    /** A page of a charge's newest refunds. */
+    Optional<JsonNode> refunds(String charge, String account) {
+        return get("/v1/refunds?limit=100&charge=", charge, "", account);
+    }
+
+    private Optional<JsonNode> get(String prefix, String id, String suffix, String account) {
+        if (remote == null || !id.matches("\\w+")) return Optional.empty();
+        String[] headers = account.isEmpty() ? new String[0] : new String[]{"Stripe-Account", account};
+        try {
+            return Optional.of(read(remote.get(prefix + id + suffix, headers).join()));
+        } catch (CompletionException e) {
+            Problem problem = Problem.of(e);
+            if (problem.retryable()) throw problem;
+            return Optional.empty();
+        }
+    }
+
+    static JsonNode read(Remote.Answer answer) {
+        try {
+            JsonNode json = Json.mapper().readTree(answer.body());
+            if (json.isObject()) return json;
+        } catch (JacksonException _) {
+            // Something between here and Stripe may have answered.
+        }
+        throw Problem.unavailable("Stripe's answer is not a JSON object");
+    }
+}

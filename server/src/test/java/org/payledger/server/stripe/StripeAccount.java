@@ -1,0 +1,117 @@
+package org.payledger.server.stripe;
+
+import static org.payledger.server.healing.FakeProcessor.parameter;
+
+import com.google.gson.JsonParser;
+import com.stripe.model.BalanceTransaction;
+import com.stripe.model.Event;
+import com.stripe.model.EventCollection;
+import com.stripe.model.HasId;
+import com.stripe.model.Refund;
+import com.stripe.model.RefundCollection;
+import com.stripe.model.StripeObject;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A stand-in for one account at Stripe: its objects, its events, its balance transactions and its API. */
+final class StripeAccount {
+    /** The path of every request but those for the event list. */
+    final List<String> lookUps = new CopyOnWriteArrayList<>();
+    /** The connected account that it is, if any. */
+    @Nullable
+    String connected;
+    /** Events are dated from here, in epoch seconds. */
+    long second = Instant.now().getEpochSecond() - 5_000;
+
+    private final Map<String, StripeObject> objects = new LinkedHashMap<>();
+    private final List<Event> events = new ArrayList<>();
+    /** Real ids say nothing of the order in which objects were made. */
+    private final Random ids = new Random(1);
+    private int taken;
+
+    synchronized String id(String prefix) {
+        return prefix + "_" + Long.toHexString(ids.nextLong());
+    }
+
+    synchronized <T extends StripeObject & HasId> T keep(T object) {
+        objects.put(object.getId(), object);
+        return object;
+    }
+
+    BalanceTransaction book(String category, long gross, String currency) {
+        var transaction = new BalanceTransaction();
+        transaction.setId(id("txn"));
+        transaction.setObject("balance_transaction");
+        transaction.setReportingCategory(category);
+        transaction.setAmount(gross);
+        transaction.setCurrency(currency);
+        return keep(transaction);
+    }
+
+    synchronized void emit(String type, StripeObject object, Map<String, Object> before) {
+        var data = new Event.Data();
+        data.setObject(JsonParser.parseString(object.toJson()).getAsJsonObject());
+        if (!before.isEmpty()) data.setPreviousAttributes(before);
+        var event = new Event();
+        event.setId(id("evt"));
+        event.setObject("event");
+        event.setAccount(connected);
+        event.setApiVersion(com.stripe.Stripe.API_VERSION);
+        event.setCreated(second);
+        event.setLivemode(true);
+        event.setType(type);
+        event.setData(data);
+        events.add(event);
+    }
+
+    void emit(String type, StripeObject object) {
+        emit(type, object, Map.of());
+    }
+
+    /** The events since the last call. */
+    synchronized List<Event> take() {
+        List<Event> fresh = new ArrayList<>(events.subList(taken, events.size()));
+        taken = events.size();
+        return fresh;
+    }
+
+    /** As if they were older than the list reaches. */
+    synchronized void forgetEvents() {
+        events.clear();
+        taken = 0;
+    }
+
+    synchronized String answer(QueryStringDecoder query) {
+        if (query.path().equals("/v1/events")) return list(query);
+        lookUps.add(query.path());
+        if (query.path().equals("/v1/refunds")) {
+            var page = new RefundCollection();
+            page.setData(objects.values().stream().filter(Refund.class::isInstance).map(Refund.class::cast)
+                    .filter(refund -> refund.getCharge().equals(parameter(query, "charge", ""))).toList().reversed());
+            return page.toJson();
+        }
+        StripeObject object = objects.get(query.path().substring(query.path().lastIndexOf('/') + 1));
+        return object == null ? "404" : object.toJson();
+    }
+
+    private String list(QueryStringDecoder query) {
+        String after = parameter(query, "starting_after", "");
+        List<Event> older = events.reversed().stream()
+                .dropWhile(event -> !after.isEmpty() && !event.getId().equals(after)).skip(after.isEmpty() ? 0 : 1)
+                .filter(event -> event.getCreated() >= Long.parseLong(parameter(query, "created[gte]", ""))
+                        && event.getCreated() < Long.parseLong(parameter(query, "created[lt]", "")))
+                .filter(event -> query.parameters().containsValue(List.of(event.getType()))).toList();
+        var page = new EventCollection();
+        page.setObject("list");
+        page.setData(older.stream().limit(100).toList());
+        page.setHasMore(older.size() > 100);
+        return page.toJson();
+    }
+}

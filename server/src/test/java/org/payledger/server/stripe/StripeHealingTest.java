@@ -1,0 +1,150 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.server.healing.FakeProcessor.await;
+
+import com.stripe.StripeClient;
+import com.stripe.exception.StripeException;
+import com.stripe.param.EventListParams;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.server.config.HealingConfig;
+import org.payledger.server.healing.EventList;
+import org.payledger.server.healing.FakeProcessor;
+import org.payledger.server.healing.Healer;
+
+/** No webhook is ever delivered here, unless a test says so. */
+@Timeout(120)
+class StripeHealingTest {
+    private final StripeRig rig;
+    private final AtomicLong skipped = new AtomicLong();
+
+    StripeHealingTest(@TempDir Path dir) throws IOException {
+        rig = new StripeRig(dir, true, false);
+        rig.pay("k", 10_000);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        rig.close();
+    }
+
+    private Healer healer() {
+        return new Healer(list(), HealingConfig.DEFAULT, new Healer.Host(rig.background, () -> true,
+                () -> Instant.now().plusSeconds(skipped.get()), new SimpleMeterRegistry()));
+    }
+
+    private EventList list() {
+        return rig.stripe.eventList(rig.background.thread()).orElseThrow();
+    }
+
+    @Test
+    void theListIsAskedForAsStripesLibraryWouldAsk() throws StripeException {
+        List<Map<String, List<String>>> queries = new CopyOnWriteArrayList<>();
+        rig.answers = query -> {
+            queries.add(query.parameters());
+            return rig.account.answer(query);
+        };
+        list().read(new EventList.Window(5, 9, true), "evt_1", 250).join();
+        StripeClient.builder().setApiBase(rig.api.url().toString()).setApiKey(FakeProcessor.API_KEY).build().v1()
+                .events()
+                .list(EventListParams.builder().setLimit(100L).setDeliverySuccess(false).setStartingAfter("evt_1")
+                        .setCreated(EventListParams.Created.builder().setGte(5L).setLt(9L).build())
+                        .addAllType(StripeEventList.TYPES).build());
+        assertThat(queries).hasSize(2).containsOnly(queries.getFirst());
+        assertThat(StripeEventList.TYPES).hasSizeLessThanOrEqualTo(20);
+    }
+
+    @Test
+    void aChargeThatStripeLacksOrCannotGiveHoldsUpNothing() throws InterruptedException {
+        rig.pay("gone", 500);
+        rig.pay("broken", 500);
+        Sale gone = rig.sale("gone", 500).pay();
+        Sale broken = rig.sale("broken", 500).pay();
+        rig.account.forgetEvents();
+        gone.charge.setMetadata(Map.of());
+        gone.withdraw(gone.inquire(100), "needs_response");
+        broken.withdraw(broken.inquire(100), "needs_response");
+        rig.sale("k", 10_000).pay().refund(300);
+        rig.answers = query -> query.path().endsWith(gone.charge.getId())
+                ? "404"
+                : query.path().endsWith(broken.charge.getId()) ? "500" : rig.account.answer(query);
+        try (var healer = healer()) {
+            await(() -> rig.state("k").equals("succeeded 9700") && rig.exceptionKinds().contains("unmatched"));
+            await(() -> skipped.incrementAndGet() > 0 && healer.problem().orElse("").contains("answered 500"));
+            rig.answers = rig.account::answer;
+            await(() -> skipped.addAndGet(10) > 0 && rig.node.balance("broken") == 400 && healer.problem().isEmpty());
+        }
+    }
+
+    @Test
+    void refundsOfUnknownChargesAreHealedWithinTheRateLimit() throws InterruptedException {
+        List<Sale> sales = IntStream.range(0, 30).mapToObj(i -> {
+            rig.pay("k" + i, 100);
+            return rig.sale("k" + i, 100).pay();
+        }).toList();
+        rig.account.forgetEvents();
+        sales.forEach(sale -> List.of(1, 2, 3, 4).forEach(sale::refund));
+        // The first few are refused whatever their rate, as when the account's other programs use its share.
+        var refusals = new AtomicInteger();
+        List<Long> times = new CopyOnWriteArrayList<>();
+        rig.answers = query -> {
+            long now = System.nanoTime();
+            times.add(now);
+            boolean over = times.stream().filter(time -> now - time < 1_000_000_000L).count() > 25;
+            if (!over && (times.size() < 5 || times.size() > 7)) return rig.account.answer(query);
+            refusals.incrementAndGet();
+            return "429";
+        };
+        try (var _ = healer()) {
+            await(() -> IntStream.range(0, 30).allMatch(i -> rig.node.balance("k" + i) == 90));
+        }
+        assertThat(rig.api.requests.get() - refusals.get()).isLessThan(90);
+        assertThat(refusals).hasValueLessThan(40);
+    }
+
+    @Test
+    void anIdleLedgerReadsRarelyUntilItHasNews() throws InterruptedException {
+        try (var _ = healer()) {
+            await(() -> rig.api.requests.get() >= 2);
+            for (int step = 0; step < 10; step++) {
+                skipped.addAndGet(30);
+                Thread.sleep(110);
+            }
+            assertThat(rig.api.requests).hasValue(2);
+            rig.account.second = Instant.now().getEpochSecond() + skipped.get();
+            rig.sale("k", 10_000).pay();
+            var news = new AtomicInteger();
+            await(() -> !rig.pay("news" + news.incrementAndGet(), 1).isEmpty() && rig.api.requests.get() > 2);
+            await(() -> skipped.addAndGet(5) > 0 && rig.state("k").equals("succeeded 10000"));
+        }
+    }
+
+    @Test
+    void aGapThatStripeNoLongerListsIsNamed() throws InterruptedException {
+        try (var _ = healer()) {
+            await(() -> rig.api.requests.get() >= 2);
+        }
+        skipped.set(Duration.ofDays(40).toSeconds());
+        rig.account.second += skipped.get();
+        rig.sale("k", 10_000).pay();
+        try (var _ = healer()) {
+            await(() -> rig.state("k").equals("succeeded 10000") && !rig.exceptions().isEmpty());
+        }
+        assertThat(rig.exceptions()).singleElement().asString().contains("healing_gap",
+                Instant.now().plus(Duration.ofDays(10)).toString().substring(0, 3));
+    }
+}

@@ -1,0 +1,109 @@
+package org.payledger.server.stripe;
+
+import com.stripe.model.Event;
+import com.stripe.net.Webhook;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import org.payledger.server.routing.BackgroundGateway;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import org.payledger.server.api.MemoryLedger;
+import org.payledger.server.api.TestNode;
+import org.payledger.server.config.StripeConfig;
+import org.payledger.server.healing.FakeProcessor;
+import org.payledger.server.http.Routes;
+import tools.jackson.databind.JsonNode;
+
+/** A node with Stripe's endpoint, seen only through HTTP, and a stand-in for Stripe on loopback. */
+final class StripeRig implements AutoCloseable {
+    static final String PATH = "/v1/notifications/stripe";
+    static final String SECRET = "whsec_currentsecretcurrentsecret";
+    static final String OLD_SECRET = "whsec_formersecretformersecret00";
+
+    final MemoryLedger ledger = new MemoryLedger(2);
+    private final EventLoop loop = new DefaultEventLoop();
+    final BackgroundGateway background = new BackgroundGateway(ledger.gateway(loop), loop);
+    final StripeAccount account = new StripeAccount();
+    final FakeProcessor api;
+    final Stripe stripe;
+    final TestNode node;
+    volatile Function<QueryStringDecoder, String> answers = account::answer;
+
+    StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed) throws IOException {
+        api = new FakeProcessor(query -> answers.apply(query));
+        stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), withApi ? api.url() : null,
+                withApi ? FakeProcessor.API_KEY : null, null, ignoreUnnamed), InstantSource.system());
+        var routes = new Routes();
+        stripe.addTo(routes);
+        node = new TestNode(ledger, dir, routes);
+    }
+
+    static String signature(String secret, long seconds, String body) {
+        try {
+            return "v1=" + Webhook.Util.computeHmacSha256(secret, seconds + "." + body);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Pays a merchant who is named after the key, from a customer of its own, with no fee. Returns the payment's id. */
+    String pay(String key, long amount) {
+        node.keyed("/v1/accounts", key, "{'id':'" + key + "','kind':'merchant','currency':'USD'}");
+        node.keyed("/v1/accounts", key,
+                "{'id':'c-" + key + "','kind':'customer','currency':'USD','opening_balance':" + amount + "}");
+        return node.keyed("/v1/payments", key, "{'customer':'c-" + key + "','merchant':'" + key + "','amount':" + amount
+                + ",'fee':0,'currency':'USD'}").text("id");
+    }
+
+    Sale sale(String key, long amount) {
+        return new Sale(account, amount, "usd", Map.of("payledger_key", key));
+    }
+
+    /** The answer's status, and its word or code. */
+    String send(String body, long seconds, String signatures) {
+        var answer = node.call("POST", PATH, body, "Stripe-Signature: t=" + seconds + "," + signatures);
+        return answer.status() + " " + answer.json().required(answer.status() < 300 ? "status" : "code").asString();
+    }
+
+    String send(String body) {
+        long now = Webhook.Util.getTimeNow();
+        return send(body, now, signature(SECRET, now, body));
+    }
+
+    List<String> send(List<Event> events) {
+        return events.stream().map(event -> send(event.toJson())).toList();
+    }
+
+    /** Sends the account's new events, in order. */
+    List<String> push() {
+        return send(account.take());
+    }
+
+    /** The payment's status, and what its merchant holds. */
+    String state(String key) {
+        return node.get("/v1/payments?key=" + key).text("status") + " " + node.balance(key);
+    }
+
+    List<JsonNode> exceptions() {
+        return node.get("/v1/exceptions?limit=1000").json().required("data").valueStream().toList();
+    }
+
+    List<String> exceptionKinds() {
+        return exceptions().stream().map(one -> one.required("kind").asString()).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        node.close();
+        stripe.close();
+        api.close();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+}
