@@ -36,3 +36,20 @@ rewrite dates ambiguously. So the period is given on the command line, and defau
 - Refusing all scientific notation was too strict: `1.000E+01` has every digit down to the cent. Only numbers that
   may have been rounded are refused.
 - Counting a spreadsheet's total row among the rows not compared made the result differ from the original's.
+
+## Reports that passed and should not have
+
+Rows were compared with facts, and never with the entries. So where the ledger had paired a request with the notice of
+another refund, both rows found a fact and the books were 300 short. The facts are now added up, by code that the ledger
+does not share, and compared with the entries over the payment's whole life. Comparing only the period's entries was the
+first idea. It passes both periods when the request is in one and the notice in the next.
+
+A part had three stages: nothing, moved, came back. That cannot express several captures, a debit that is booked before
+it succeeds, or a dispute that partly returns. A part is now any sequence of steps.
+
+Allowing lateness at both edges let one row pass in two reports. One report cannot disprove that, so there were two
+choices: call every late row a difference, which fails every day on a busy ledger, or name it. It is named. Dates are now
+read after all, but only `created_utc`, only in a form that has one meaning, and only near an edge.
+
+It is not known whether Stripe gives each capture of a converted charge its own `customer_facing_amount` or the charge's
+total. Both are accepted.

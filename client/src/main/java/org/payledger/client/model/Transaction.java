@@ -9,5 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record Transaction(String id, String type, Instant time, List<Entry> entries, Map<String, String> metadata,
         @Nullable String payment, @Nullable Fact fact, @Nullable String hold, @Nullable String reverses) {
     /** What the processor said. */
-    public record Fact(String type, @Nullable String refund, @Nullable String dispute, @Nullable Long amount) {}
+    public record Fact(String type, @Nullable String refund, @Nullable String dispute, @Nullable Long amount,
+            @Nullable String charge, @Nullable String processorAccount, @Nullable Long amountCaptured,
+            @Nullable Long amountReinstated, @Nullable String refundRequest) {}
 }

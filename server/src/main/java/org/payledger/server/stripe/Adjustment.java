@@ -63,7 +63,8 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
         String reason = refund.path("reason").stringValue("");
         if (reason.equals("expired_uncaptured_charge")) {
             nature = Nature.RELEASE;
-        } else if (nature == Nature.UNKNOWN && (!reason.isEmpty() || !request.isEmpty() || PaymentName.in(refund) != null)) {
+        } else if (nature == Nature.UNKNOWN
+                && (!reason.isEmpty() || !request.isEmpty() || PaymentName.in(refund) != null)) {
             // Only a caller gives a refund a reason or metadata.
             nature = Nature.GENUINE;
         }

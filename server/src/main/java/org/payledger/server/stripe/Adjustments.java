@@ -36,12 +36,15 @@ final class Adjustments {
             // The release of an authorisation cannot fail.
             Nature nature = origin.nature() != Nature.UNKNOWN
                     ? origin.nature()
-                    : madeByCapture ? Nature.RELEASE : refund.type() == Fact.Type.REFUND_FAILED ? Nature.GENUINE : Nature.UNKNOWN;
+                    : madeByCapture
+                            ? Nature.RELEASE
+                            : refund.type() == Fact.Type.REFUND_FAILED ? Nature.GENUINE : Nature.UNKNOWN;
             natures.merge(refund.id(), nature, (one, other) -> one.compareTo(other) >= 0 ? one : other);
         }
         // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
         release = refunds.stream()
-                .filter(refund -> natures.get(refund.id()) == Nature.RELEASE || (charge.restWasRefunded() && mayBeRelease(refund)))
+                .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
+                        || (charge.restWasRefunded() && mayBeRelease(refund)))
                 .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
                         .thenComparingLong(refund -> refund.origin().created()))
                 .map(Adjustment::id).orElse("");

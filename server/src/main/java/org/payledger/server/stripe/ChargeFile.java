@@ -134,7 +134,8 @@ final class ChargeFile {
         entries.replaceAll(entry -> {
             Adjustment one = entry.adjustment;
             Verdict verdict = verdicts.of(one);
-            if (verdict == Verdict.VOID && entry.sent) one.voided().notice(charge(one.currency())).ifPresent(notices::add);
+            if (verdict == Verdict.VOID && entry.sent)
+                one.voided().notice(charge(one.currency())).ifPresent(notices::add);
             if (verdict != Verdict.COUNTS || !entry.owed) return entry;
             one.notice(charge(one.currency())).ifPresent(notices::add);
             return new Entry(one, true, true);

@@ -47,7 +47,9 @@ final class ChargeFiles {
     Opened open(BackgroundGateway ledger, String account, String charge) {
         String name = "stripe/charge/" + account + "/" + charge;
         int shard = charge.isEmpty() ? 0 : Math.floorMod(name.hashCode(), shards(ledger));
-        Register saved = charge.isEmpty() ? Register.UNSET : ledger.call(gateway -> gateway.register(shard, name)).join();
+        Register saved = charge.isEmpty()
+                ? Register.UNSET
+                : ledger.call(gateway -> gateway.register(shard, name)).join();
         ChargeFile.Stored stored = saved.version() == 0 ? ChargeFile.Stored.EMPTY : CODEC.decode(saved.value());
         return new Opened(new ChargeFile(account, charge, stored), ledger, shard, name, saved);
     }

@@ -46,10 +46,13 @@ record ChargeState(String currency, long amount, long captured, long created, St
         // A debit reads as captured while it is pending, and even after it has failed.
         long captured = declined || pending
                 ? 0
-                : charge.hasNonNull("amount_captured") ? StripeMoney.orZero(charge, "amount_captured") : closed ? amount : 0;
+                : charge.hasNonNull("amount_captured")
+                        ? StripeMoney.orZero(charge, "amount_captured")
+                        : closed ? amount : 0;
         Stage stage;
         if (declined) {
-            boolean booked = charge.hasNonNull("balance_transaction") || charge.hasNonNull("failure_balance_transaction")
+            boolean booked = charge.hasNonNull("balance_transaction")
+                    || charge.hasNonNull("failure_balance_transaction")
                     || DEBITS.contains(charge.at("/payment_method_details/type").stringValue(""));
             // With an intent, the customer may simply try another card.
             stage = !charge.hasNonNull("payment_intent") ? Stage.ENDED : booked ? Stage.PROCESSING : Stage.AUTHORIZED;

@@ -47,7 +47,8 @@ record Envelope(String name, String type, String account, long time, String requ
     /** The id in a field that may have been expanded to an object, or empty. */
     static String idOf(JsonNode reference) {
         String id = (reference.isObject() ? reference.path("id") : reference).stringValue("");
-        if (!id.isEmpty() && !Syntax.isKey(id)) throw Problem.invalid("an id must be 1 to 255 printable ASCII characters");
+        if (!id.isEmpty() && !Syntax.isKey(id))
+            throw Problem.invalid("an id must be 1 to 255 printable ASCII characters");
         return id;
     }
 }

@@ -32,24 +32,22 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event.account(), sighting.charge());
             ChargeFile file = opened.file;
-            boolean agrees = add(file, sighting) & lookUp(file);
+            boolean agrees = add(file, sighting);
+            agrees &= lookUp(file);
             List<Notice> notices = file.send();
             List<String> complaints = complaints(file);
-            List<String> fresh = complaints.stream().filter(one -> !file.listed.contains(one)
-                    || sighting.adjustments().stream().anyMatch(own -> one.startsWith(own.describe()))
-                    || one.startsWith("the charge")).toList();
-            fresh.stream().filter(one -> !file.listed.contains(one)).toList().forEach(file.listed::add);
+            file.listed.addAll(complaints.stream().filter(one -> !file.listed.contains(one)).toList());
             if (!opened.save()) continue;
 
             Result result = deliver(file, notices);
-            flag(file, fresh);
+            flag(file, complaints);
             List<String> settled = file.listed.stream().filter(one -> !complaints.contains(one)).toList();
             withdraw(file, settled);
             file.listed.removeAll(settled);
             file.delivered();
             // If another node came between, it repeats this work, which is harmless.
             opened.save();
-            return agrees && fresh.isEmpty() ? result : Result.EXCEPTION;
+            return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
         throw Problem.unavailable("other nodes keep changing what is known of this charge");
     }
@@ -157,8 +155,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     private void flag(ChargeFile file, List<String> complaints) {
         if (complaints.isEmpty()) return;
-        complaints.forEach(
-                one -> ledger.call(gateway -> gateway.flag(Anomaly.Kind.UNMATCHED, subject(file), one)).join());
+        complaints.stream().map(one -> ledger.call(gateway -> gateway.flag(Anomaly.Kind.UNMATCHED, subject(file), one)))
+                .toList().forEach(CompletableFuture::join);
         if (file.id.isEmpty()) return;
         // Another node may have settled one just before it was listed.
         ChargeFile latest = files.open(ledger, file.account, file.id).file;
@@ -168,9 +166,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     }
 
     private void withdraw(ChargeFile file, List<String> complaints) {
-        complaints.forEach(one -> ledger
-                .call(gateway -> gateway.withdraw(Anomaly.Kind.UNMATCHED, subject(file), one))
-                .join());
+        complaints.stream()
+                .map(one -> ledger.call(gateway -> gateway.withdraw(Anomaly.Kind.UNMATCHED, subject(file), one)))
+                .toList().forEach(CompletableFuture::join);
     }
 
     private String subject(ChargeFile file) {

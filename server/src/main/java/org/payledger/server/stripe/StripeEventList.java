@@ -62,7 +62,8 @@ record StripeEventList(Remote api, StripeEvents events, Executor thread) impleme
     private Page page(Remote.Answer answer, Window window) {
         JsonNode json = StripeApi.read(answer);
         boolean more = json.path("has_more").booleanValue(false);
-        if (!json.path("data").isArray() || !json.path("has_more").isBoolean() || (more && json.path("data").isEmpty())) {
+        if (!json.path("data").isArray() || !json.path("has_more").isBoolean()
+                || (more && json.path("data").isEmpty())) {
             throw Problem.unavailable("Stripe's answer is not a list");
         }
         // In the order of their making, a charge comes before its refunds, which then need no look-up.

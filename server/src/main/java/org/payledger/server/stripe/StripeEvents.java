@@ -64,7 +64,8 @@ final class StripeEvents {
                 && (object.hasNonNull("failure_balance_transaction")
                         || event.before().path("status").stringValue("").equals("succeeded"))) {
             // A refund that has failed cannot succeed again in the ledger, and this one still may.
-            return unfollowed(event, "the refund " + Envelope.idOf(object) + " has come back, and needs action", ledger);
+            return unfollowed(event, "the refund " + Envelope.idOf(object) + " has come back, and needs action",
+                    ledger);
         }
         if (sighting.isEmpty()) return completedFuture(Result.IGNORED);
         var follower = new Follower(ledger, files, api, ignoreUnnamed, event);

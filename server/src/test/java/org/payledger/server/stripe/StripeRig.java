@@ -2,23 +2,23 @@ package org.payledger.server.stripe;
 
 import com.stripe.model.Event;
 import com.stripe.net.Webhook;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.concurrent.TimeUnit;
-import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.EventLoop;
-import org.payledger.server.routing.BackgroundGateway;
-import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.function.Function;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.FakeProcessor;
 import org.payledger.server.http.Routes;
+import org.payledger.server.routing.BackgroundGateway;
 import tools.jackson.databind.JsonNode;
 
 /** A node with Stripe's endpoint, seen only through HTTP, and a stand-in for Stripe on loopback. */

@@ -184,7 +184,8 @@ class StripeTest {
         rig.push();
         rig.ledger.skip(Duration.ofDays(4));
         await(() -> {
-            rig.background.thread().execute(() -> List.of(0, 1).forEach(shard -> new Janitor(rig.background.gateway(), shard).run()));
+            rig.background.thread()
+                    .execute(() -> List.of(0, 1).forEach(shard -> new Janitor(rig.background.gateway(), shard).run()));
             return rig.exceptions().size() >= 20;
         });
         assertThat(rig.exceptions()).asString().contains("pending_too_long").doesNotContain(id);

@@ -61,6 +61,12 @@ final class Books {
         return IntStream.range(0, script.payments()).filter(number -> traffic.id(number) != null);
     }
 
+    /** The payments of which the processor took back more than the ledger can move. */
+    List<String> excesses() {
+        return made().filter(number -> Standing.after(facts.get(number)).exceeds(script.payment(number).amount()))
+                .mapToObj(this::id).toList();
+    }
+
     private String id(int number) {
         return Objects.requireNonNull(traffic.id(number));
     }

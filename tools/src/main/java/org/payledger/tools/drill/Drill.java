@@ -145,7 +145,7 @@ final class Drill {
                 .collect(Collectors.groupingBy(ExceptionCase::kind, TreeMap::new, Collectors.counting()));
         say("Exceptions: %s", exceptions);
         say("Reconciled %s", new PlantedReport(processor.settlement(), cluster.root().resolve("settlement.csv"),
-                Math.max(50, script.payments() / PLANTED)).reconcile(cluster, faults));
+                Math.max(50, script.payments() / PLANTED)).reconcile(cluster, books.excesses(), faults));
     }
 
     @SuppressWarnings("AnnotateFormatMethod")

@@ -69,8 +69,9 @@ final class PlantedReport {
         return List.of(row, changed);
     }
 
-    /** Runs {@code payledger reconcile} in a process with a small heap. It must find what was planted, and no more. */
-    String reconcile(LocalCluster cluster, Faults faults) throws IOException, InterruptedException {
+    /** Runs {@code payledger reconcile} in a process with a small heap. It must find what was planted and each excess, and no more. */
+    String reconcile(LocalCluster cluster, List<String> excesses, Faults faults)
+            throws IOException, InterruptedException {
         var command = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + HEAP, "-XX:+UseParallelGC", "org.payledger.tools.Main", "reconcile", file.toString(), "--json",
                 "--dir",
@@ -79,12 +80,13 @@ final class PlantedReport {
         long startNanos = System.nanoTime();
         Process process = command.start();
         Set<String> unfound = new HashSet<>(planted);
+        excesses.forEach(payment -> unfound.add("total " + payment));
         try (var lines = process.inputReader(UTF_8)) {
             lines.lines().map(Json.MAPPER::readTree).filter(line -> line.has("finding")).forEach(line -> {
                 if (!unfound.remove(name(line))) faults.add("reconcile found what was not planted: " + line);
             });
         }
-        if (process.waitFor() != (planted.isEmpty() ? 0 : ReconcileCommand.MISMATCH)) {
+        if (process.waitFor() != (planted.isEmpty() && excesses.isEmpty() ? 0 : ReconcileCommand.MISMATCH)) {
             faults.add("reconcile exited with " + process.exitValue());
         }
         unfound.forEach(difference -> faults.add("reconcile did not find " + difference));
@@ -94,6 +96,7 @@ final class PlantedReport {
     }
 
     private static String name(JsonNode difference) {
-        return difference.get("finding").asString() + " " + difference.get("payment").asString();
+        boolean total = difference.get("part").asString().equals("total");
+        return (total ? "total" : difference.get("finding").asString()) + " " + difference.get("payment").asString();
     }
 }

@@ -30,7 +30,7 @@ public final class ProcessorClient implements AutoCloseable {
 
     /** Hands over at most 1,000 charges, and waits while the processor is too far behind to take them. */
     public void charge(List<Charge> charges) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve("/v1/charges"))
+        HttpRequest request = HttpRequest.newBuilder(at("/v1/charges"))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(Map.of("charges", charges))))
                 .build();
         while (true) {
@@ -57,8 +57,13 @@ public final class ProcessorClient implements AutoCloseable {
         return get("/v1/settlement.csv");
     }
 
+    /** The address may have a path of its own, which resolving against it would drop. */
+    private URI at(String path) {
+        return URI.create(url.toString().replaceFirst("/$", "") + path);
+    }
+
     private InputStream get(String path) throws IOException, InterruptedException {
-        var response = http.send(HttpRequest.newBuilder(url.resolve(path)).build(),
+        var response = http.send(HttpRequest.newBuilder(at(path)).build(),
                 HttpResponse.BodyHandlers.ofInputStream());
         if (response.statusCode() != 200) throw new IOException("the processor answered " + response.statusCode());
         return response.body();

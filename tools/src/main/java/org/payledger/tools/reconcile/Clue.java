@@ -1,10 +1,14 @@
 package org.payledger.tools.reconcile;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Objects;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.payledger.client.model.Entry;
+import org.payledger.client.model.Net;
 import org.payledger.client.model.Transaction;
 import org.payledger.ledger.codec.Tag;
 
@@ -12,52 +16,89 @@ import org.payledger.ledger.codec.Tag;
 public sealed interface Clue {
     String payment();
 
-    /** The kinds of part. */
+    /** The kinds of part. The total is the payment as a whole. */
     enum Part {
-        CHARGE, REFUND, DISPUTE
+        CHARGE, REFUND, DISPUTE, TOTAL
     }
+
+    /** The categories of row that are compared, by Stripe's names. */
+    enum Category {
+        CHARGE(Part.CHARGE, 1), CHARGE_FAILURE(Part.CHARGE, -1), PARTIAL_CAPTURE_REVERSAL(Part.CHARGE, -1),
+        REFUND(Part.REFUND, -1), REFUND_FAILURE(Part.REFUND, 1), DISPUTE(Part.DISPUTE, -1),
+        DISPUTE_REVERSAL(Part.DISPUTE, 1),
+        /** One that moves a payment's money in some way that the ledger does not know. */
+        OTHER(Part.TOTAL, 0);
+
+        final Part part;
+        final int sign;
+
+        Category(Part part, int sign) {
+            this.part = part;
+            this.sign = sign;
+        }
+    }
+
+    /** A line of one of the report's files, which are counted from 0. */
+    record Place(int file, long line) {}
 
     /**
      * A row of the report.
      *
-     * @param subject the refund's or dispute's id; empty for the charge
+     * @param subject the processor's id of the refund or dispute; empty for a charge; the category if it is another
+     * @param request the ledger's id of the refund, or empty
      * @param amount in minor units; outflows are negative
+     * @param conversion the row's own id if the processor converted its currency, and otherwise empty
+     * @param booked the start of the second in which it was booked, or 0 if the report does not plainly say
      */
     @Tag(1)
-    record Row(String payment, Part part, String subject, long amount, String currency, long line) implements Clue {
+    record Row(String payment, Category category, String subject, String request, long amount, String currency,
+            String conversion, long booked, Place place) implements Clue {
         Row of(String id) {
-            return new Row(id, part, subject, amount, currency, line);
+            return new Row(id, category, subject, request, amount, currency, conversion, booked, place);
         }
     }
 
     /** The ledger took the payment. */
     @Tag(2)
-    record Made(String payment, long amount, String currency, long time) implements Clue {}
+    record Made(String payment, String payer, long amount, String currency, long time) implements Clue {}
+
+    /** What the ledger can learn. All but the last are the processor's word. */
+    enum News {
+        PAYMENT_PROCESSING, PAYMENT_SUCCEEDED, PAYMENT_FAILED, REFUND_SUCCEEDED, REFUND_FAILED, DISPUTE_OPENED,
+        DISPUTE_LOST, DISPUTE_WON, REFUND_REQUESTED
+    }
 
     /**
-     * The ledger learned that money moved for a part.
+     * The ledger learned something about the payment. Whatever it was not told is empty or 0.
      *
-     * @param undone whether it then came back: the refund failed, or the dispute was won
-     * @param amount 0 for the charge
+     * @param subject the refund's or dispute's id
+     * @param request the ledger's id of the refund, if the processor has another
+     * @param captured the total that the charge had collected
+     * @param entries what the ledger posted for it
      */
     @Tag(3)
-    record Learned(String payment, Part part, String subject, boolean undone, long amount, long time) implements Clue {}
+    record Learned(String payment, News news, String subject, String request, long amount, long reinstated,
+            String charge, long captured, List<Net> entries, long time) implements Clue {}
 
     /** What a transaction says, if it bears on settlement. */
     static Optional<Clue> of(Transaction transaction) {
         long time = micros(transaction.time());
         if (transaction.type().equals("payment")) {
-            Entry customer = transaction.entries().getFirst();
-            return Optional.of(new Made(transaction.id(), -customer.amount(), customer.currency(), time));
+            Entry payer = transaction.entries().getFirst();
+            return Optional.of(new Made(transaction.id(), payer.account(), -payer.amount(), payer.currency(), time));
         }
         Transaction.Fact fact = transaction.fact();
         String payment = transaction.payment();
-        if (fact == null || payment == null || fact.type().equals("payment.failed")) return Optional.empty();
-        Part part = fact.refund() != null ? Part.REFUND : fact.dispute() != null ? Part.DISPUTE : Part.CHARGE;
-        return Optional.of(new Learned(payment, part,
-                Objects.requireNonNullElse(part == Part.REFUND ? fact.refund() : fact.dispute(), ""),
-                fact.type().equals("refund.failed") || fact.type().equals("dispute.won"),
-                Objects.requireNonNullElse(fact.amount(), 0L), time));
+        if (fact == null || payment == null) return Optional.empty();
+        News news = transaction.type().equals("refund")
+                ? News.REFUND_REQUESTED
+                : News.valueOf(fact.type().toUpperCase(Locale.ROOT).replace('.', '_'));
+        return Optional.of(new Learned(payment, news,
+                requireNonNullElse(fact.refund(), requireNonNullElse(fact.dispute(), "")),
+                requireNonNullElse(fact.refundRequest(), ""), requireNonNullElse(fact.amount(), 0L),
+                requireNonNullElse(fact.amountReinstated(), 0L), requireNonNullElse(fact.charge(), ""),
+                requireNonNullElse(fact.amountCaptured(), 0L),
+                transaction.entries().stream().map(entry -> new Net(entry.account(), entry.amount())).toList(), time));
     }
 
     static long micros(Instant time) {

@@ -6,22 +6,26 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Place;
 
 /**
- * A part on which the two sides disagree.
+ * A part on which the two sides disagree, or agree only with an excuse.
  *
  * @param payment the payment's id, or whatever the report has in its place
  * @param report the part's net in the report
  * @param ledger the net that the ledger implies
- * @param lines where the report mentions the part
+ * @param places where the report mentions the part
+ * @param reason empty if the two amounts say it all
  */
 record Difference(Finding finding, String payment, Part part, String subject, @Nullable Amount report,
-        @Nullable Amount ledger, List<Long> lines) {
+        @Nullable Amount ledger, List<Place> places, String reason) {
     static final Comparator<Difference> ORDER = Comparator.comparing(Difference::finding)
             .thenComparing(Difference::payment).thenComparing(Difference::part).thenComparing(Difference::subject);
 
     enum Finding {
-        MISSING_IN_LEDGER, MISSING_IN_REPORT, DIFFERS
+        MISSING_IN_LEDGER, MISSING_IN_REPORT, DIFFERS,
+        /** It is named, so that it can be looked for in the neighbouring report, and is no mismatch. */
+        EXCUSED
     }
 
     /** In minor units; outflows are negative. */
@@ -34,8 +38,13 @@ record Difference(Finding finding, String payment, Part part, String subject, @N
 
     /** A row that names no payment of the ledger's. */
     static Difference unknown(Clue.Row row) {
-        return new Difference(Finding.MISSING_IN_LEDGER, row.payment(), row.part(), row.subject(),
-                new Amount(row.amount(), row.currency()), null, List.of(row.line()));
+        return of(row, "the ledger has no such payment");
+    }
+
+    /** A row that the ledger has nothing for. */
+    static Difference of(Clue.Row row, String reason) {
+        return new Difference(Finding.MISSING_IN_LEDGER, row.payment(), row.category().part, row.subject(),
+                new Amount(row.amount(), row.currency()), null, List.of(row.place()), reason);
     }
 
     static String words(Enum<?> constant) {

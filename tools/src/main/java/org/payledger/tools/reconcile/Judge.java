@@ -1,118 +1,167 @@
 package org.payledger.tools.reconcile;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.Made;
 import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Place;
 import org.payledger.tools.reconcile.Clue.Row;
 import org.payledger.tools.reconcile.Difference.Amount;
 import org.payledger.tools.reconcile.Difference.Finding;
+import org.payledger.tools.reconcile.Story.Step;
 
 /**
- * Compares one payment's rows with its history. Times are in microseconds.
+ * Compares one payment's rows with its facts, and its facts with its entries. Times are in microseconds.
  *
- * <p>A part passes through up to three stages: nothing moved, money moved, money came back. The ledger hears of each
- * after the processor has booked it. So what it learned within {@code lateness} after the period's end may still be in
- * this report, and what it learned as soon after the start may have been in the one before.
+ * <p>The ledger hears of each step after the processor has booked it. So what it learned within {@code lateness} after
+ * the period's end may still be in this report, and what it learned as soon after the start may have been in the one
+ * before. Neither report can prove that, so each such match is named.
+ *
+ * @param to {@link #NO_END} if the report runs up to the present
  */
 record Judge(long from, long to, long lateness) {
-    private static final int MOVED = 1;
+    static final long NO_END = Long.MAX_VALUE / 2;
 
-    /**
-     * What was found for one payment.
-     *
-     * @param excused parts left out of the report that may belong to the one before
-     */
-    record Verdict(List<Difference> differences, int excused) {}
+    private static final long SECOND = 1_000_000;
 
-    private record Name(Part part, String subject) {}
-
-    private static final class Story {
-        final List<Row> rows = new ArrayList<>(1);
-        long amount;
-        long movedAt = Long.MAX_VALUE;
-        long undoneAt = Long.MAX_VALUE;
-
-        int stageBefore(long time) {
-            return (movedAt < time ? 1 : 0) + (undoneAt < time ? 1 : 0);
-        }
-
-        long netBetween(int start, int end) {
-            return (end == MOVED ? amount : 0) - (start == MOVED ? amount : 0);
-        }
-    }
-
-    Verdict judge(List<Clue> clues) {
-        Made made = null;
-        Map<Name, Story> stories = new LinkedHashMap<>();
-        Story charge = story(stories, Part.CHARGE, "");
-        for (Clue clue : clues) {
-            switch (clue) {
-                case Row row -> story(stories, row.part(), row.subject()).rows.add(row);
-                case Made payment -> made = payment;
-                case Learned fact -> {
-                    Story story = story(stories, fact.part(), fact.subject());
-                    story.amount = Math.min(story.amount, -fact.amount());
-                    story.movedAt = Math.min(story.movedAt, fact.time());
-                    if (fact.undone()) story.undoneAt = Math.min(story.undoneAt, fact.time());
-                    charge.movedAt = Math.min(charge.movedAt, fact.time());
-                }
-            }
-        }
-        if (made == null) {
-            return new Verdict(stories.values().stream().flatMap(story -> story.rows.stream()).map(Difference::unknown)
-                    .toList(), 0);
-        }
-        charge.amount = made.amount();
+    List<Difference> judge(List<Clue> clues) {
+        List<Row> rows = only(Row.class, clues);
+        List<Made> made = only(Made.class, clues);
+        if (made.isEmpty()) return rows.stream().map(Difference::unknown).toList();
+        List<Learned> facts = only(Learned.class, clues);
+        facts.sort(Comparator.comparingLong(Learned::time));
         var differences = new ArrayList<Difference>(0);
-        int excused = 0;
-        for (Map.Entry<Name, Story> part : stories.entrySet()) {
-            Story story = part.getValue();
-            Difference difference = compare(made, part.getKey(), story);
-            if (difference != null) differences.add(difference);
-            else if (story.rows.isEmpty() && expected(story) != 0) excused++;
+        for (Row row : rows) {
+            if (row.category() == Category.OTHER)
+                differences.add(Difference.of(row, "the ledger knows no such movement"));
         }
-        return new Verdict(differences, excused);
+        rows.removeIf(row -> row.category() == Category.OTHER);
+        var history = new History(made.getFirst(), facts, rows);
+        for (Story story : history.stories()) {
+            Difference difference = compare(history, story);
+            if (difference != null) differences.add(difference);
+        }
+        boolean excess = history.implied() < 0 && history.posted() == 0;
+        // Otherwise a part that differs has already told why.
+        if (excess || (history.posted() != history.implied()
+                && differences.stream().allMatch(one -> one.finding() == Finding.EXCUSED))) {
+            String currency = history.made.currency();
+            differences.add(new Difference(Finding.DIFFERS, history.made.payment(), Part.TOTAL, "",
+                    new Amount(history.implied(), currency), new Amount(history.posted(), currency), places(rows),
+                    excess
+                            ? "its refunds and disputes took more than it brought in, and the ledger moves no more than that"
+                            : "over the payment's whole life, its entries do not add up to its charges, refunds and disputes"));
+        }
+        return differences;
     }
 
-    private static Story story(Map<Name, Story> stories, Part part, String subject) {
-        return stories.computeIfAbsent(new Name(part, subject), _ -> new Story());
+    private static <T extends Clue> List<T> only(Class<T> type, List<Clue> clues) {
+        List<T> found = new ArrayList<>(2);
+        for (Clue clue : clues) {
+            if (type.isInstance(clue)) found.add(type.cast(clue));
+        }
+        return found;
     }
 
-    private long expected(Story story) {
-        return story.netBetween(story.stageBefore(from), story.stageBefore(to));
+    private static List<Place> places(List<Row> rows) {
+        return rows.stream().map(Row::place).sorted(Comparator.comparingInt(Place::file).thenComparingLong(Place::line))
+                .toList();
     }
 
-    private @Nullable Difference compare(Made made, Name name, Story story) {
+    /** How many of the first steps came before a time. */
+    private static int before(Story story, ToLongFunction<Step> when, long time) {
+        int count = 0;
+        while (count < story.steps.size() && when.applyAsLong(story.steps.get(count)) < time) {
+            count++;
+        }
+        return count;
+    }
+
+    private @Nullable Difference compare(History history, Story story) {
+        Made made = history.made;
         long net = 0;
         String currency = made.currency();
-        boolean rowsFit = true;
+        String fault = "";
         for (Row row : story.rows) {
             net += row.amount();
             if (!row.currency().equals(made.currency())) currency = row.currency();
-            // Only a charge may be booked in pieces, as in a partial capture.
-            rowsFit &= name.part == Part.CHARGE || Math.abs(row.amount()) == Math.abs(story.amount);
+            if (fault.isEmpty()) fault = fault(history, story, row);
         }
-        if (rowsFit && currency.equals(made.currency()) && explains(made, story, net)) return null;
-        boolean known = story.movedAt != Long.MAX_VALUE;
-        return new Difference(
-                story.rows.isEmpty() ? Finding.MISSING_IN_REPORT : known ? Finding.DIFFERS : Finding.MISSING_IN_LEDGER,
-                made.payment(), name.part, name.subject, story.rows.isEmpty() ? null : new Amount(net, currency),
-                known ? new Amount(expected(story), made.currency()) : null,
-                story.rows.stream().map(Row::line).sorted().toList());
+        int start = before(story, Step::first, from);
+        int end = before(story, Step::first, to);
+        long expected = story.netAfter(end) - story.netAfter(start);
+        if (story.restated && (end > start || !story.rows.isEmpty())) fault = "the ledger was told two amounts for it";
+        Finding finding = story.rows.isEmpty()
+                ? Finding.MISSING_IN_REPORT
+                : story.known ? Finding.DIFFERS : Finding.MISSING_IN_LEDGER;
+        String reason = fault;
+        if (fault.isEmpty() && currency.equals(made.currency()) && (story.known || story.rows.isEmpty())) {
+            if (net == expected) return null;
+            if (isConvertedInPieces(story) && expected > 0) {
+                // Each row gives the whole charge's amount, so only a charge that lies within the period is proved.
+                if (expected == story.net()) return null;
+                reason = "a converted charge's rows give only its total, and it was captured in several periods";
+            } else {
+                reason = excuse(made, story, net, end);
+            }
+            if (!reason.isEmpty()) finding = Finding.EXCUSED;
+        }
+        return new Difference(finding, made.payment(), story.part, story.subject,
+                story.rows.isEmpty() ? null : new Amount(net, currency),
+                story.known ? new Amount(expected, made.currency()) : null, places(story.rows), reason);
     }
 
-    private boolean explains(Made made, Story story, long net) {
-        int latestStart = made.time() >= from ? 0 : story.stageBefore(from + lateness);
-        for (int start = story.stageBefore(from); start <= latestStart; start++) {
-            for (int end = Math.max(start, story.stageBefore(to)); end <= story.stageBefore(to + lateness); end++) {
-                if (story.netBetween(start, end) == net) return true;
+    /** What is wrong with a row whatever the net, or empty. */
+    private String fault(History history, Story story, Row row) {
+        Category category = row.category();
+        if (row.amount() != 0 && Long.signum(row.amount()) != category.sign) {
+            return "a " + Difference.words(category) + " must be " + (category.sign > 0 ? "positive" : "negative");
+        }
+        if (category == Category.CHARGE_FAILURE && !history.hasFailure()) return "the ledger has heard of no failure";
+        // Only a charge is booked in pieces, and only a dispute comes back in part.
+        if (story.known && story.part != Part.CHARGE && (category == Category.DISPUTE_REVERSAL
+                ? row.amount() > story.amount
+                : Math.abs(row.amount()) != story.amount)) {
+            return "a row has another amount";
+        }
+        // Further from an edge the ledger's own times decide, so a report's dates need not be trusted.
+        boolean early = row.booked() + SECOND <= from && row.booked() + SECOND > from - lateness;
+        boolean late = row.booked() >= to && row.booked() < to + lateness;
+        return row.booked() != 0 && (early || late)
+                ? "a row was booked outside the period, at " + Instant.EPOCH.plus(row.booked(), ChronoUnit.MICROS)
+                : "";
+    }
+
+    private static boolean isConvertedInPieces(Story story) {
+        return story.part == Part.CHARGE && !story.rows.isEmpty()
+                && story.rows.stream().allMatch(row -> !row.conversion().isEmpty() && row.amount() == story.net())
+                && story.rows.stream().map(Row::conversion).distinct().count() == story.rows.size();
+    }
+
+    /** How the net could be right although the ledger's times put other steps in the period, or empty. */
+    private String excuse(Made made, Story story, long net, int ledgersEnd) {
+        int latestStart = made.time() >= from ? 0 : before(story, Step::first, from + lateness);
+        for (int start = before(story, Step::last, from); start <= latestStart; start++) {
+            for (int end = Math.max(start, before(story, Step::last, to)); end <= before(story, Step::first,
+                    to + lateness); end++) {
+                if (story.netAfter(end) - story.netAfter(start) != net) continue;
+                int ledgersStart = before(story, Step::first, from);
+                if (start > ledgersStart)
+                    return "the ledger heard of it just after --from; it should be in the report before";
+                if (end > ledgersEnd)
+                    return "the ledger heard of it just after --to; it must not be in the next report too";
+                return start < ledgersStart
+                        ? "it was requested before --from; it must not be in the report before too"
+                        : "the processor confirmed it after --to; it should be in a later report";
             }
         }
-        return false;
+        return "";
     }
 }

@@ -17,6 +17,7 @@ import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 
 /** Finds payments by their keys. A report may need this for every row, so the requests are pipelined. */
@@ -47,10 +48,26 @@ final class PaymentKeys implements AutoCloseable {
     private static Optional<String> id(Response response) {
         return switch (response.status()) {
             case 200 -> Optional.of(idIn(response.body()));
-            case 402, 404, 422 -> Optional.empty();
-            default -> throw new CommandFailure("looking up a key got " + response,
-                    response.retryable() ? CommandFailure.UNKNOWN : 1);
+            case 402, 404, 422 -> {
+                if (!isLedgersRefusal(response.body())) throw failure(response);
+                yield Optional.empty();
+            }
+            default -> throw failure(response);
         };
+    }
+
+    /** A proxy's 404, or the ledger's for a path that it does not have, says nothing of the key. */
+    private static boolean isLedgersRefusal(byte[] body) {
+        try {
+            return !Json.MAPPER.readTree(body).path("code").stringValue("not_found").equals("not_found");
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+
+    private static CommandFailure failure(Response response) {
+        return new CommandFailure("looking up a key got " + response,
+                response.retryable() ? CommandFailure.UNKNOWN : 1);
     }
 
     /** Reads no further than the id, which comes first. */

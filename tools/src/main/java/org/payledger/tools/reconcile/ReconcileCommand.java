@@ -9,16 +9,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
+import org.payledger.tools.cli.Money;
 import org.payledger.tools.cli.Output;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.cli.Times;
 import org.payledger.tools.load.LoadSettings;
+import org.payledger.tools.reconcile.Clue.Place;
+import org.payledger.tools.reconcile.Difference.Amount;
 import org.payledger.tools.reconcile.Difference.Finding;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,8 +44,18 @@ public final class ReconcileCommand implements Callable<Integer> {
     private record Summary(long rows, long missingInLedger, long missingInReport, long differs, long excused,
             Map<String, Long> skipped) {}
 
-    @Parameters(paramLabel = "REPORT.csv", description = "The simulated processor's, or Stripe's itemised balance report.")
-    private Path file;
+    /** A line of JSON. One that is excused has no finding, so that a program which counts findings counts mismatches. */
+    private record Line(@Nullable Finding finding, @Nullable Boolean excused, String payment, Clue.Part part,
+            String subject, @Nullable Amount report, @Nullable Amount ledger, List<Long> lines,
+            @Nullable List<String> files, @Nullable String reason) {}
+
+    @Parameters(paramLabel = "REPORT.csv", arity = "1..*", description = "The simulated processor's, or Stripe's itemised "
+            + "balance report. Several files, such as one for each currency, make one report.")
+    private List<Path> files;
+
+    @Option(names = "--currency", paramLabel = "CODE", split = ",", converter = Money.Code.class, description = "The "
+            + "currencies that the report covers. Payments in others are not listed as missing from it. Default: all")
+    private Set<String> currencies = new TreeSet<>();
 
     @Option(names = "--from", paramLabel = "TIME", converter = Times.class, description = "The report's start. "
             + Times.HELP)
@@ -68,16 +83,16 @@ public final class ReconcileCommand implements Callable<Integer> {
                     CommandLine.ExitCode.USAGE);
         }
         Summary summary;
-        try (var report = new Report(file);
-                var keys = new PaymentKeys(
-                        LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)));
+        try (var keys = new PaymentKeys(
+                LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)));
                 var progress = new Progress(output.err(), "rows, transactions and payments")) {
-            var run = new Reconciliation(cluster.client(), from, to, Duration.ofSeconds(latenessSeconds), this::add,
+            var run = new Reconciliation(cluster.client(),
+                    new Reconciliation.Scope(from, to, Duration.ofSeconds(latenessSeconds), currencies), this::add,
                     progress);
-            run.run(report, keys);
+            run.run(files, keys);
             summary = new Summary(run.rows(), counts[Finding.MISSING_IN_LEDGER.ordinal()],
-                    counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()], run.excused(),
-                    report.skipped());
+                    counts[Finding.MISSING_IN_REPORT.ordinal()], counts[Finding.DIFFERS.ordinal()],
+                    counts[Finding.EXCUSED.ordinal()], run.skipped());
         }
         printDifferences();
         if (output.json()) output.out().println(Json.MAPPER.writeValueAsString(Map.of("summary", summary)));
@@ -96,16 +111,31 @@ public final class ReconcileCommand implements Callable<Integer> {
     private synchronized void printDifferences() {
         unprinted.sort(Difference.ORDER);
         if (output.json()) {
-            unprinted.forEach(difference -> output.out().println(Json.MAPPER.writeValueAsString(difference)));
+            unprinted.forEach(difference -> output.out().println(Json.MAPPER.writeValueAsString(line(difference))));
         } else if (!unprinted.isEmpty()) {
-            output.table(List.of("finding", "payment", "part", "report", "ledger", "lines"), unprinted.stream()
+            output.table(List.of("finding", "payment", "part", "report", "ledger", "lines", "reason"), unprinted
+                    .stream()
                     .map(one -> List.of(Difference.words(one.finding()), one.payment(),
                             (Difference.words(one.part()) + " " + one.subject()).strip(),
                             Objects.toString(one.report(), ""), Objects.toString(one.ledger(), ""),
-                            one.lines().stream().map(String::valueOf).collect(Collectors.joining(" "))))
+                            one.places().stream().map(this::place).collect(Collectors.joining(" ")), one.reason()))
                     .toList());
         }
         unprinted.clear();
+    }
+
+    private Line line(Difference one) {
+        boolean excused = one.finding() == Finding.EXCUSED;
+        return new Line(excused ? null : one.finding(), excused ? true : null, one.payment(), one.part(), one.subject(),
+                one.report(), one.ledger(), one.places().stream().map(Place::line).toList(),
+                files.size() == 1
+                        ? null
+                        : one.places().stream().map(place -> files.get(place.file()).toString()).toList(),
+                one.reason().isEmpty() ? null : one.reason());
+    }
+
+    private String place(Place place) {
+        return (files.size() == 1 ? "" : files.get(place.file()) + ":") + place.line();
     }
 
     private void describe(Summary summary) {
@@ -117,12 +147,12 @@ public final class ReconcileCommand implements Callable<Integer> {
         }
         if (summary.excused > 0) {
             output.out().printf(Locale.ROOT,
-                    "%,d reached the ledger just after --from and are taken to be in the report before; "
-                            + "--lateness 0 lists them%n",
+                    "%,d are excused, as they may belong to a neighbouring period; check them against its report%n",
                     summary.excused);
         }
-        if (summary.missingInReport > 0 && from == null && to == null) {
-            output.err().println("If the report covers only a period, give --from and --to.");
+        if (summary.missingInReport > 0 && ((from == null && to == null) || currencies.isEmpty())) {
+            output.err()
+                    .println("If the report covers only a period or a currency, give --from and --to, or --currency.");
         }
     }
 }

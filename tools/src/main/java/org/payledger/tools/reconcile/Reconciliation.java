@@ -1,20 +1,21 @@
 package org.payledger.tools.reconcile;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.model.Page;
-import org.payledger.client.model.Payment;
 import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Transaction;
 import org.payledger.tools.cli.Progress;
@@ -38,12 +39,22 @@ final class Reconciliation {
     private final Consumer<Difference> found;
     private final Progress progress;
     private final Workers lookUps = new Workers(LOOK_UPS);
-    private final LongAdder excused = new LongAdder();
+    private final Set<String> currencies;
+    private final Map<String, Long> skipped = new TreeMap<>();
     private long rows;
 
+    /**
+     * What a report covers.
+     *
+     * @param currencies empty for all. A payment in another is compared only if the report mentions it
+     */
+    record Scope(@Nullable Instant from, @Nullable Instant to, Duration lateness, Set<String> currencies) {}
+
     /** {@code found} is called from many threads. */
-    Reconciliation(LedgerClient ledger, @Nullable Instant from, @Nullable Instant to, Duration lateness,
-            Consumer<Difference> found, Progress progress) {
+    Reconciliation(LedgerClient ledger, Scope scope, Consumer<Difference> found, Progress progress) {
+        Instant from = scope.from;
+        Instant to = scope.to;
+        currencies = scope.currencies;
         this.ledger = ledger;
         this.found = found;
         this.progress = progress;
@@ -53,22 +64,29 @@ final class Reconciliation {
         this.from = from == null || from.isBefore(Instant.EPOCH) ? Instant.EPOCH : from.isAfter(now) ? now : from;
         end = to == null || to.isAfter(now) ? now : to;
         wholeLedger = from == null && to == null;
-        judge = new Judge(Clue.micros(this.from), Clue.micros(end), lateness.toNanos() / 1_000);
+        judge = new Judge(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Judge.NO_END,
+                scope.lateness.toNanos() / 1_000);
     }
 
     long rows() {
         return rows;
     }
 
-    long excused() {
-        return excused.sum();
+    /** How many rows of each other category, such as fees and payouts, were passed over. */
+    Map<String, Long> skipped() {
+        return skipped;
     }
 
-    void run(Report report, PaymentKeys keys) throws IOException {
+    void run(List<Path> files, PaymentKeys keys) throws IOException {
         try (var spill = new Spill(MAX_LOADED_CLUES)) {
             var sides = new Workers(2);
             sides.run(() -> readFeed(spill));
-            readReport(report, keys, spill);
+            for (int number = 0; number < files.size(); number++) {
+                try (var report = new Report(files.get(number), number)) {
+                    readReport(report, keys, spill);
+                    report.skipped().forEach((category, count) -> skipped.merge(category, count, Long::sum));
+                }
+            }
             sides.awaitAll();
             spill.forEachPayment(this::judge);
             lookUps.awaitAll();
@@ -134,34 +152,27 @@ final class Reconciliation {
     /** The feed of a period lacks what came before and after it, so doubtful payments are judged on their timeline. */
     private void judge(List<Clue> clues) {
         progress.add(1);
-        Judge.Verdict verdict = judge.judge(clues);
-        boolean sure = wholeLedger
-                ? !lacksRefund(verdict)
-                : verdict.differences().isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance);
+        if (isOutOfScope(clues)) return;
+        List<Difference> differences = judge.judge(clues);
+        // A request may yet be paired with the notice of another refund.
+        boolean sure = wholeLedger || (differences.isEmpty() && clues.stream().anyMatch(Clue.Made.class::isInstance)
+                && clues.stream().noneMatch(
+                        clue -> clue instanceof Clue.Learned fact && fact.news() == Clue.News.REFUND_REQUESTED));
         if (sure) {
-            record(verdict);
+            differences.forEach(found);
             return;
         }
         lookUps.run(() -> {
             List<Clue> whole = clues.stream().filter(Row.class::isInstance)
                     .collect(Collectors.toCollection(ArrayList::new));
             timeline(clues.getFirst().payment()).forEach(transaction -> Clue.of(transaction).ifPresent(whole::add));
-            Judge.Verdict again = judge.judge(whole);
-            record(lacksRefund(again) ? judge.judge(withoutReplacedRefunds(whole)) : again);
+            if (!isOutOfScope(whole)) judge.judge(whole).forEach(found);
         });
     }
 
-    private static boolean lacksRefund(Judge.Verdict verdict) {
-        return verdict.differences().stream().anyMatch(
-                one -> one.part() == Clue.Part.REFUND && one.finding() == Difference.Finding.MISSING_IN_REPORT);
-    }
-
-    /** A payment no longer lists a refund whose id the ledger made up, once the processor's notice stands in for it. */
-    private List<Clue> withoutReplacedRefunds(List<Clue> clues) {
-        Set<String> listed = ledger.payment(clues.getFirst().payment()).orElseThrow().refunds().stream()
-                .map(Payment.Adjustment::id).collect(Collectors.toSet());
-        return clues.stream().filter(clue -> !(clue instanceof Clue.Learned fact && fact.part() == Clue.Part.REFUND)
-                || listed.contains(fact.subject())).toList();
+    private boolean isOutOfScope(List<Clue> clues) {
+        return !currencies.isEmpty() && clues.stream().noneMatch(Row.class::isInstance) && clues.stream()
+                .anyMatch(clue -> clue instanceof Clue.Made made && !currencies.contains(made.currency()));
     }
 
     private List<Transaction> timeline(String payment) {
@@ -171,10 +182,5 @@ final class Reconciliation {
             if (e.problem().status() == 404) return List.of();
             throw e;
         }
-    }
-
-    private void record(Judge.Verdict verdict) {
-        verdict.differences().forEach(found);
-        excused.add(verdict.excused());
     }
 }

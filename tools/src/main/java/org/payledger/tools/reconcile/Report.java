@@ -1,27 +1,40 @@
 package org.payledger.tools.reconcile;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Money;
 import org.payledger.tools.csv.SpreadsheetCsv;
 import org.payledger.tools.csv.SpreadsheetCsv.Column;
+import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Place;
 import org.payledger.tools.reconcile.Clue.Row;
 
-/** A settlement report, the simulated processor's or Stripe's. Its dates are never read, so their format is free. */
+/** One file of a settlement report, the simulated processor's or Stripe's. */
 final class Report implements AutoCloseable {
     private static final String CATEGORY = "reporting_category|category";
     private static final String PAYMENT = "payment_metadata[payledger_payment]|payment";
     private static final String KEY = "payment_metadata[payledger_key]|payment_key";
-    private static final Map<String, Part> PARTS = Map.of("charge", Part.CHARGE, "charge_failure", Part.CHARGE,
-            "partial_capture_reversal", Part.CHARGE, "refund", Part.REFUND, "refund_failure", Part.REFUND, "dispute",
-            Part.DISPUTE, "dispute_reversal", Part.DISPUTE);
+    private static final Map<String, Category> CATEGORIES = EnumSet.complementOf(EnumSet.of(Category.OTHER)).stream()
+            .collect(toMap(one -> one.name().toLowerCase(Locale.ROOT), one -> one));
+    /** The categories that may name a payment and yet are between the processor and its customer. */
+    private static final Pattern NOT_THE_PAYERS = Pattern
+            .compile("fee|tax|network_cost|contribution|risk_reserved_funds"
+                    + "|(payout|transfer|platform_earning|connect|financing|advance|anticipation|climate_order)(_\\w+)?");
+    /** Only this form means the same to everyone. A spreadsheet may have made another of it. */
+    private static final Pattern TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[ T](\\d\\d:\\d\\d:\\d\\d)(\\.\\d+)?Z?");
     private static final Pattern ROUNDED_BY_A_SPREADSHEET = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
     private static final int MAX_CATEGORIES = 100;
     private static final long MAX_AMOUNT = (1L << 53) - 1;
@@ -41,10 +54,17 @@ final class Report implements AutoCloseable {
     private final Column net;
     private final Column customerCurrency;
     private final Column customerAmount;
+    private final Column id;
+    private final Column created;
+    private final int number;
     private final Map<String, Long> skipped = new TreeMap<>();
 
-    Report(Path file) {
+    /** @param number its place among the report's files */
+    Report(Path file, int number) {
+        this.number = number;
         csv = SpreadsheetCsv.open(file, CATEGORY, "currency", "gross", PAYMENT + "|" + KEY);
+        id = csv.column("balance_transaction_id|id");
+        created = csv.column("created_utc");
         category = csv.column(CATEGORY);
         payment = csv.column(PAYMENT);
         key = csv.column(KEY);
@@ -63,13 +83,15 @@ final class Report implements AutoCloseable {
     Line next() {
         while (csv.next()) {
             String name = csv.text(category).toLowerCase(Locale.ROOT).replace(' ', '_');
-            Part part = PARTS.get(name);
-            if (part != null) return line(part);
+            Category known = CATEGORIES.get(name);
+            if (known != null) return line(known, known.part == Part.CHARGE ? "" : subject(known.part));
+            boolean named = !csv.text(payment).isEmpty() || !csv.text(key).isEmpty();
             if (name.isEmpty()) {
                 // Totals and notes that someone added have no category, and no payment either.
-                if (csv.text(currency).isEmpty() || (csv.text(payment).isEmpty() && csv.text(key).isEmpty())) continue;
-                throw csv.problem("the row names a payment but has no category");
+                if (csv.text(currency).isEmpty() || (!named && csv.text(source).isEmpty())) continue;
+                throw csv.problem("the row names a payment or a source but has no category");
             }
+            if (named && !NOT_THE_PAYERS.matcher(name).matches()) return line(Category.OTHER, name);
             skipped.merge(name, 1L, Long::sum);
             if (skipped.size() > MAX_CATEGORIES) throw csv.problem("the category column does not hold categories");
         }
@@ -81,7 +103,7 @@ final class Report implements AutoCloseable {
         return skipped;
     }
 
-    private Line line(Part part) {
+    private Line line(Category kind, String subject) {
         String code = code(currency);
         long amount = required(gross, "gross", code);
         Long kept = csv.units(fee, decimals(code));
@@ -90,19 +112,33 @@ final class Report implements AutoCloseable {
             throw csv.problem("net is not gross minus fee; were the amounts edited, or rounded when saved?");
         }
         String original = code(customerCurrency);
+        String conversion = "";
         if (!original.isEmpty() && !original.equals(code)) {
+            // Without its id, a row that is repeated could not be told from a second capture.
+            conversion = csv.text(id).isEmpty() ? "-" : csv.text(id);
             amount = Long.signum(amount) * Math.abs(required(customerAmount, "customer_facing_amount", original));
             code = original;
         }
-        String id = csv.text(payment).toLowerCase(Locale.ROOT);
-        return new Line(new Row(id, part, part == Part.CHARGE ? "" : subject(part), amount, code, csv.line()),
-                id.isEmpty() ? identifier(key) : "");
+        String paid = csv.text(payment).toLowerCase(Locale.ROOT);
+        return new Line(
+                new Row(paid, kind, subject, kind.part == Part.REFUND ? identifier(ownRefund) : "", amount, code,
+                        conversion, booked(), new Place(number, csv.line())),
+                paid.isEmpty() ? identifier(key) : "");
     }
 
     private String subject(Part part) {
-        String subject = identifier(part == Part.REFUND && !csv.text(ownRefund).isEmpty() ? ownRefund : source);
+        String subject = identifier(part == Part.REFUND && csv.text(source).isEmpty() ? ownRefund : source);
         if (subject.isEmpty()) throw csv.problem("a refund or dispute needs its id in the column source_id");
         return subject;
+    }
+
+    private long booked() {
+        Matcher time = TIME.matcher(csv.text(created));
+        try {
+            return time.matches() ? Clue.micros(Instant.parse(time.group(1) + "T" + time.group(2) + "Z")) : 0;
+        } catch (DateTimeParseException _) {
+            throw csv.problem("created_utc is not a time that exists");
+        }
     }
 
     private String identifier(Column column) {

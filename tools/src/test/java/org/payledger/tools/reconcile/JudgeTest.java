@@ -4,40 +4,76 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.payledger.client.model.Net;
+import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.Made;
-import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.News;
+import org.payledger.tools.reconcile.Clue.Place;
 import org.payledger.tools.reconcile.Clue.Row;
 
 /** The period is from 100 to 200, and news takes up to 10. */
 class JudgeTest {
     private static final Judge JUDGE = new Judge(100, 200, 10);
-    private static final Clue NEW = new Made("p", 1000, "USD", 101);
-    private static final Clue OLD = new Made("p", 1000, "USD", 1);
+    private static final Clue NEW = new Made("p", "c", 1000, "USD", 101);
+    private static final Clue OLD = new Made("p", "c", 1000, "USD", 1);
+
+    private static Clue learned(News news, String subject, long amount, long toPayer, long time) {
+        return new Learned("p", news, subject, "", amount, 0, "", 0, List.of(new Net("c", toPayer)), time);
+    }
 
     private static Clue collected(long time) {
-        return new Learned("p", Part.CHARGE, "", false, 0, time);
+        return learned(News.PAYMENT_SUCCEEDED, "", 0, 0, time);
     }
 
     private static Clue refunded(long time) {
-        return new Learned("p", Part.REFUND, "re", false, 300, time);
+        return learned(News.REFUND_SUCCEEDED, "re", 300, 300, time);
     }
 
+    /** The first news of the refund. */
     private static Clue refundFailed(long time) {
-        return new Learned("p", Part.REFUND, "re", true, 300, time);
+        return learned(News.REFUND_FAILED, "re", 300, 0, time);
+    }
+
+    private static Clue refundCameBack(long time) {
+        return learned(News.REFUND_FAILED, "re", 300, -300, time);
+    }
+
+    private static Clue row(Category category, String subject, long amount, String currency) {
+        return new Row("p", category, subject, "", amount, currency, "", 0, new Place(0, 2));
     }
 
     private static Clue charge(long amount) {
-        return new Row("p", Part.CHARGE, "", amount, "USD", 2);
+        return row(amount > 0 ? Category.CHARGE : Category.PARTIAL_CAPTURE_REVERSAL, "", amount, "USD");
     }
 
     private static Clue refund(long amount) {
-        return new Row("p", Part.REFUND, "re", amount, "USD", 3);
+        return row(amount < 0 ? Category.REFUND : Category.REFUND_FAILURE, "re", amount, "USD");
     }
 
     private static String judge(Clue... clues) {
-        return String.join(", ", JUDGE.judge(List.of(clues)).differences().stream()
+        return String.join(", ", JUDGE.judge(List.of(clues)).stream()
                 .map(one -> Difference.words(one.part()) + " " + Difference.words(one.finding())).toList());
+    }
+
+    @Test
+    void entriesThatTheFactsDoNotImplyAreFound() {
+        assertThat(judge(NEW, learned(News.REFUND_SUCCEEDED, "re", 300, 301, 150), charge(1000), refund(-300)))
+                .isEqualTo("total differs");
+        assertThat(judge(NEW, learned(News.PAYMENT_SUCCEEDED, "", 0, 1, 150), charge(1000))).isEqualTo("total differs");
+        assertThat(judge(NEW, learned(News.PAYMENT_FAILED, "", 0, 1000, 150))).isEmpty();
+        assertThat(judge(NEW, learned(News.PAYMENT_FAILED, "", 0, 999, 150))).isEqualTo("total differs");
+    }
+
+    @Test
+    void aRefundIsBookedAnywhereBetweenItsRequestAndItsNotice() {
+        Clue notice = learned(News.REFUND_SUCCEEDED, "re", 300, 0, 400);
+        Clue asked = learned(News.REFUND_REQUESTED, "re", 300, 300, 150);
+        assertThat(judge(OLD, collected(2), asked, notice, refund(-300))).isEmpty();
+        assertThat(judge(OLD, collected(2), asked, notice)).isEqualTo("refund excused");
+        assertThat(judge(OLD, collected(2), asked)).isEqualTo("refund missing in report");
+        assertThat(judge(OLD, collected(2), learned(News.REFUND_REQUESTED, "re", 300, 300, 50), notice, refund(-300)))
+                .isEqualTo("refund excused");
     }
 
     @Test
@@ -50,7 +86,7 @@ class JudgeTest {
         assertThat(judge(charge(1000))).isEqualTo("charge missing in ledger");
         assertThat(judge(NEW, collected(102), charge(1001))).isEqualTo("charge differs");
         assertThat(judge(NEW, collected(102), charge(1000), charge(1000))).isEqualTo("charge differs");
-        assertThat(judge(NEW, collected(102), new Row("p", Part.CHARGE, "", 1000, "EUR", 2)))
+        assertThat(judge(NEW, collected(102), row(Category.CHARGE, "", 1000, "EUR")))
                 .isEqualTo("charge differs");
     }
 
@@ -66,14 +102,14 @@ class JudgeTest {
 
     @Test
     void theEdgesOfThePeriodAllowForLateNews() {
-        assertThat(judge(NEW, collected(205), charge(1000))).isEmpty();
+        assertThat(judge(NEW, collected(205), charge(1000))).isEqualTo("charge excused");
         assertThat(judge(NEW, collected(205))).isEmpty();
         assertThat(judge(NEW, collected(210), charge(1000))).isEqualTo("charge differs");
-        assertThat(judge(OLD, collected(2), refunded(150), refundFailed(300), refund(-300))).isEmpty();
-        assertThat(judge(OLD, collected(2), refunded(50), refundFailed(150), refund(300))).isEmpty();
-        assertThat(judge(OLD, collected(2), refunded(50), refundFailed(150))).isEqualTo("refund missing in report");
+        assertThat(judge(OLD, collected(2), refunded(150), refundCameBack(300), refund(-300))).isEmpty();
+        assertThat(judge(OLD, collected(2), refunded(50), refundCameBack(150), refund(300))).isEmpty();
+        assertThat(judge(OLD, collected(2), refunded(50), refundCameBack(150))).isEqualTo("refund missing in report");
         assertThat(judge(OLD, collected(2), charge(1000))).isEqualTo("charge differs");
         assertThat(judge(OLD, collected(2), refunded(110))).isEqualTo("refund missing in report");
-        assertThat(JUDGE.judge(List.of(OLD, collected(2), refunded(109)))).isEqualTo(new Judge.Verdict(List.of(), 1));
+        assertThat(judge(OLD, collected(2), refunded(109))).isEqualTo("refund excused");
     }
 }

@@ -21,10 +21,11 @@ class ReportTest {
 
     private List<String> read(String text) throws IOException {
         var lines = new ArrayList<String>();
-        try (var report = new Report(Files.writeString(dir.resolve("report.csv"), text))) {
+        try (var report = new Report(Files.writeString(dir.resolve("report.csv"), text), 0)) {
             for (Report.Line line = report.next(); line != null; line = report.next()) {
                 Clue.Row row = line.row();
-                lines.add(row.payment() + line.key() + " " + row.part() + row.subject() + " " + row.amount() + " "
+                lines.add(row.payment() + line.key() + " " + row.category().part + row.subject() + row.request() + " "
+                        + row.amount() + " "
                         + row.currency());
             }
             lines.add(report.skipped().toString());
@@ -42,7 +43,7 @@ class ReportTest {
                 txn_5,,usd,-2.00,0.00,-2.00,fee,,,,,,
                 Total,,,-490.74,,,,,,,,,
                 """)).containsExactly("pay_1 CHARGE 1999 USD", "order 7 REFUNDre_1 -1000 JPY",
-                "pay_2 REFUNDours -1234 KWD", "pay_3 DISPUTEdu_1 -500 ISK", "{fee=1}");
+                "pay_2 REFUNDre_2ours -1234 KWD", "pay_3 DISPUTEdu_1 -500 ISK", "{fee=1}");
     }
 
     @Test
@@ -52,6 +53,8 @@ class ReportTest {
         refuses("t,,usd,-20,,,refund,,,,pay_1,,", "needs its id in the column source_id");
         refuses("t,,dollars,20,,,charge,,,,pay_1,,", "line 2: \"DOLLARS\" is not an ISO 4217");
         refuses("t,,usd,20,,,,,,,pay_1,,", "has no category");
+        refuses("t,,usd,20,,,,ch_1,,,,,", "has no category");
+        refuses("t,2027-02-30 10:00:00,usd,20,,,charge,,,,pay_1,,", "not a time that exists");
     }
 
     private void refuses(String row, String message) {

@@ -13,10 +13,10 @@ class SpillTest {
         var groups = new ConcurrentLinkedQueue<List<Clue>>();
         try (var spill = new Spill(80)) {
             for (int i = 0; i < 6_000; i++) {
-                spill.add(new Clue.Made("pay_" + i % 2_000, i, "USD", i));
+                spill.add(new Clue.Made("pay_" + i % 2_000, "c", i, "USD", i));
             }
             for (int i = 0; i < 100; i++) {
-                spill.add(new Clue.Made("pay_7", i, "USD", i));
+                spill.add(new Clue.Made("pay_7", "c", i, "USD", i));
             }
             spill.forEachPayment(groups::add);
         }

@@ -49,6 +49,11 @@ public record Standing(String status, List<Fact> parts) {
         return Math.min(amount, total(Kind.DISPUTE_OPENED) + total(Kind.DISPUTE_LOST));
     }
 
+    /** Whether the processor has taken back more than the payment's amount. */
+    public boolean exceeds(long amount) {
+        return total(Kind.REFUND_SUCCEEDED) + total(Kind.DISPUTE_OPENED) + total(Kind.DISPUTE_LOST) > amount;
+    }
+
     /** Who has the money of a payment with this amount and fee. */
     public Split split(long amount, long fee) {
         long lost = status.equals("failed") ? amount : total(Kind.REFUND_SUCCEEDED) + total(Kind.DISPUTE_LOST);

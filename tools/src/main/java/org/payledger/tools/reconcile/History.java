@@ -1,0 +1,156 @@
+package org.payledger.tools.reconcile;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.regex.Pattern;
+import org.payledger.client.model.Net;
+import org.payledger.tools.reconcile.Clue.Learned;
+import org.payledger.tools.reconcile.Clue.Made;
+import org.payledger.tools.reconcile.Clue.News;
+import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Row;
+
+/**
+ * One payment's clues, sorted into the stories of its parts. It works out what the processor should hold from the facts
+ * alone, and not by the ledger's rules, so that the ledger's entries can be checked against it.
+ */
+final class History {
+    private static final Pattern MADE_UP_ID = Pattern.compile("re_[0-9a-f]{32}");
+
+    private record Name(Part part, String subject) {}
+
+    /** What is known of one of the processor's attempts to collect. */
+    private static final class Charge {
+        long captured;
+        boolean collected;
+        boolean failed;
+    }
+
+    final Made made;
+
+    private final Map<Name, Story> stories = new LinkedHashMap<>();
+    /** Refunds by the ledger's ids for them, where the processor has another. */
+    private final Map<String, Story> labelled = new HashMap<>();
+    /** By id. The ledger's own notifications name none. */
+    private final Map<String, Charge> charges = new HashMap<>();
+    private final Story charge = story(Part.CHARGE, "");
+    private long posted;
+
+    /** @param facts in the order of their times */
+    History(Made made, List<Learned> facts, List<Row> rows) {
+        this.made = made;
+        posted = made.amount();
+        facts.forEach(this::learn);
+        labelled.forEach((id, refund) -> {
+            Story request = stories.get(new Name(Part.REFUND, id));
+            if (request == null || request == refund || request.reported || refund.requested) return;
+            refund.carryOut(request);
+            stories.remove(new Name(Part.REFUND, id));
+        });
+        rows.forEach(row -> storyOf(row).rows.add(row));
+        pairByAmount();
+    }
+
+    Collection<Story> stories() {
+        return stories.values();
+    }
+
+    /** What the ledger's entries have left with the merchant and in fees. */
+    long posted() {
+        return posted;
+    }
+
+    /** What that should be. A payment that nothing has collected has all its money in place until it fails. */
+    long implied() {
+        long collected = held(false);
+        if (collected == 0 && posted == 0 && hasFailure()) return 0;
+        return (collected == 0 ? made.amount() : collected)
+                + stories().stream().filter(story -> story != charge).mapToLong(Story::net).sum();
+    }
+
+    boolean hasFailure() {
+        return charges.values().stream().anyMatch(one -> one.failed);
+    }
+
+    private Story story(Part part, String subject) {
+        return stories.computeIfAbsent(new Name(part, subject), _ -> new Story(part, subject));
+    }
+
+    private void learn(Learned fact) {
+        for (Net entry : fact.entries()) {
+            if (entry.account().equals(made.payer()) || entry.account().startsWith("disputes:"))
+                posted -= entry.amount();
+        }
+        switch (fact.news()) {
+            case REFUND_REQUESTED, REFUND_SUCCEEDED, REFUND_FAILED -> {
+                Story refund = stories.get(new Name(Part.REFUND, fact.request()));
+                // Releases before 0.4.0 recorded the processor's notice under the ledger's id.
+                if (refund == null || !refund.reported) refund = story(Part.REFUND, fact.subject());
+                refund.learn(fact);
+                if (!fact.request().isEmpty()) labelled.put(fact.request(), refund);
+            }
+            case DISPUTE_OPENED, DISPUTE_LOST, DISPUTE_WON -> story(Part.DISPUTE, fact.subject()).learn(fact);
+            case PAYMENT_PROCESSING, PAYMENT_SUCCEEDED, PAYMENT_FAILED -> {
+            }
+        }
+        if (fact.news() == News.REFUND_REQUESTED) return;
+        Charge attempt = charges.computeIfAbsent(fact.charge(), _ -> new Charge());
+        attempt.captured = Math.max(attempt.captured, fact.captured());
+        attempt.failed |= fact.news() == News.PAYMENT_FAILED;
+        attempt.collected |= fact.news() != News.PAYMENT_FAILED && fact.news() != News.PAYMENT_PROCESSING;
+        charge.known = true;
+        charge.moveTo(held(true), fact.time());
+    }
+
+    /** What the charges have brought in. A processor books a bank debit as soon as it is under way. */
+    private long held(boolean withDebitsUnderWay) {
+        long named = 0;
+        long unnamed = 0;
+        for (Map.Entry<String, Charge> entry : charges.entrySet()) {
+            Charge one = entry.getValue();
+            boolean plain = entry.getKey().isEmpty();
+            // In the ledger's own notifications, success supersedes failure.
+            if ((one.failed && !(plain && one.collected)) || !(one.collected || withDebitsUnderWay)) continue;
+            long amount = one.captured == 0 ? made.amount() : one.captured;
+            if (plain) unnamed = amount;
+            else
+                named += amount;
+        }
+        return named == 0 ? unnamed : named;
+    }
+
+    private Story storyOf(Row row) {
+        Part part = row.category().part;
+        Story story = stories.get(new Name(part, row.subject()));
+        if (story == null && !row.request().isEmpty()) {
+            story = stories.getOrDefault(new Name(part, row.request()), labelled.get(row.request()));
+        }
+        return story == null ? story(part, row.subject()) : story;
+    }
+
+    /** A request whose id the ledger made up, and which the report does not mention, is some refund of its amount. */
+    private void pairByAmount() {
+        Map<Long, Queue<Story>> free = new HashMap<>();
+        for (Story story : stories()) {
+            if (story.part == Part.REFUND && story.reported && !story.requested) {
+                free.computeIfAbsent(story.amount, _ -> new ArrayDeque<>()).add(story);
+            }
+        }
+        boolean failed = hasFailure() && held(false) == 0;
+        for (Story request : new ArrayList<>(stories())) {
+            if (!request.requested || request.reported || !request.rows.isEmpty()) continue;
+            Story refund = MADE_UP_ID.matcher(request.subject).matches()
+                    ? free.getOrDefault(request.amount, new ArrayDeque<>()).poll()
+                    : null;
+            if (refund != null) refund.carryOut(request);
+            // A payment that failed had nothing to refund.
+            if (refund != null || failed) stories.remove(new Name(Part.REFUND, request.subject));
+        }
+    }
+}

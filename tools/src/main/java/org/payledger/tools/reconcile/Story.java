@@ -1,0 +1,75 @@
+package org.payledger.tools.reconcile;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.payledger.tools.reconcile.Clue.Learned;
+import org.payledger.tools.reconcile.Clue.News;
+import org.payledger.tools.reconcile.Clue.Part;
+import org.payledger.tools.reconcile.Clue.Row;
+
+/** One part of a payment: its rows, and the steps by which the ledger believes its net at the processor to have moved. */
+final class Story {
+    /**
+     * @param net the part's net after it
+     * @param first when the ledger first knew of it, which for a refund may be from its request
+     * @param last when the ledger had the processor's word for it
+     */
+    record Step(long net, long first, long last) {}
+
+    final Part part;
+    final String subject;
+    final List<Row> rows = new ArrayList<>(1);
+    final List<Step> steps = new ArrayList<>(1);
+    /** The refund's or dispute's amount. */
+    long amount;
+    /** Whether the ledger has been told anything of it. */
+    boolean known;
+    boolean requested;
+    boolean reported;
+    /** Whether the ledger was told two amounts for it. */
+    boolean restated;
+
+    private long reinstated;
+    private boolean undone;
+
+    Story(Part part, String subject) {
+        this.part = part;
+        this.subject = subject;
+    }
+
+    /** The net after so many steps. */
+    long netAfter(int count) {
+        return count == 0 ? 0 : steps.get(count - 1).net;
+    }
+
+    long net() {
+        return netAfter(steps.size());
+    }
+
+    void moveTo(long net, long time) {
+        if (net != net()) steps.add(new Step(net, time, time));
+    }
+
+    /** Takes in news of this refund or dispute, in the order in which the ledger had it. */
+    void learn(Learned fact) {
+        boolean request = fact.news() == News.REFUND_REQUESTED;
+        restated |= known && fact.amount() != amount;
+        amount = Math.max(amount, fact.amount());
+        // Money that has come back must first have gone.
+        if (!known) moveTo(-amount, fact.time());
+        if (!request && !reported) steps.set(0, new Step(steps.getFirst().net, steps.getFirst().first, fact.time()));
+        known = true;
+        requested |= request;
+        reported |= !request;
+        reinstated = Math.max(reinstated, fact.reinstated());
+        undone |= fact.news() == News.REFUND_FAILED || fact.news() == News.DISPUTE_WON;
+        moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time());
+    }
+
+    /** Takes this refund to be the one that a request asked for under another id. */
+    void carryOut(Story request) {
+        Step moved = steps.getFirst();
+        steps.set(0, new Step(moved.net, Math.min(moved.first, request.steps.getFirst().first), moved.last));
+        requested = true;
+    }
+}

@@ -1,0 +1,215 @@
+package org.payledger.tools.everyday;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.Notification;
+import org.payledger.server.auth.Hmac;
+import org.payledger.tools.cluster.TestCluster;
+import tools.jackson.databind.JsonNode;
+
+/** Each test has a payment of 100.00 NOK, and a period that starts just before it. In a row, # is the payment's id. */
+@ExtendWith(SharedCluster.class)
+@ResourceLock("the shared cluster")
+class ReconcileTest {
+    private static final String HEADER = "reporting_category,source_id,gross,currency,payment,created_utc,"
+            + "refund_metadata[payledger_refund],balance_transaction_id,customer_facing_amount,customer_facing_currency";
+    private static final String CHARGE = "charge,ch,100.00,nok,#";
+
+    private final TestCluster cluster;
+    private final LedgerClient ledger;
+    private final Path dir;
+    private final Instant start;
+    private final String id;
+
+    ReconcileTest(TestCluster cluster, @TempDir Path dir) {
+        this.cluster = cluster;
+        this.dir = dir;
+        ledger = cluster.client().build();
+        start = now();
+        id = pay("NOK");
+    }
+
+    private Instant now() {
+        return ledger.snapshot().asOf().plus(1, ChronoUnit.MICROS);
+    }
+
+    private String pay(String currency) {
+        String name = UUID.randomUUID().toString();
+        cluster.run("account", "create", "c" + name, "customer", currency, "--opening-balance", "10000");
+        cluster.run("account", "create", "m" + name, "merchant", currency);
+        return idOf("pay", "c" + name, "m" + name, "10000", currency, "--json");
+    }
+
+    private String idOf(String... command) {
+        return Json.MAPPER.readTree(cluster.run(command)).required("id").asString();
+    }
+
+    private void notify(String type, String refund, long amount) {
+        ledger.report(new Notification("evt", type, id, null, refund, null, amount)).join().orThrow();
+    }
+
+    private void succeed(String payment) {
+        ledger.report(new Notification("evt", "payment.succeeded", payment, null, null, null, null)).join().orThrow();
+    }
+
+    /** Sends an event of Stripe's about the payment. Write single quotes for double ones. */
+    private void stripe(String type, String fields) throws IOException, InterruptedException {
+        byte[] body = ("{'id':'evt','type':'" + type + "','data':{'object':{'currency':'nok','metadata':"
+                + "{'payledger_payment':'#'}," + fields + "}}}").replace("#", id).replace('\'', '"').getBytes(UTF_8);
+        long second = Instant.now().getEpochSecond();
+        byte[] signature = new Hmac(cluster.nodes().webhookSecret().getBytes(UTF_8)).of(second + ".", body);
+        try (var http = HttpClient.newHttpClient()) {
+            assertThat(http.send(
+                    HttpRequest.newBuilder(cluster.nodes().urls().getFirst().resolve("/v1/notifications/stripe"))
+                            .header("Stripe-Signature", "t=" + second + ",v1=" + HexFormat.of().formatHex(signature))
+                            .POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(),
+                    HttpResponse.BodyHandlers.ofString()).body()).contains("applied");
+        }
+    }
+
+    private String file(String... rows) throws IOException {
+        List<String> lines = new ArrayList<>(List.of(HEADER));
+        for (String row : rows) {
+            lines.add(row.replace("#", id) + ",".repeat(10 - row.split(",", -1).length));
+        }
+        return Files.write(Files.createTempFile(dir, "report", ".csv"), lines).toString();
+    }
+
+    /** The exit code, and then each line's finding, part and reason. */
+    private String reconcile(String arguments) {
+        var run = TestCluster.command(
+                ("reconcile --json --dir " + cluster.nodes().root() + " " + arguments).split(" ", -1));
+        var text = new StringBuilder().append(run.status());
+        for (JsonNode line : run.out().lines().map(Json.MAPPER::readTree).filter(one -> one.has("part")).toList()) {
+            text.append("; ").append(line.path("finding").asString("excused")).append(' ')
+                    .append(line.required("part").asString());
+            if (line.has("reason")) text.append(": ").append(line.required("reason").asString());
+        }
+        return text.toString();
+    }
+
+    private String since(Instant from, String... rows) throws IOException {
+        return reconcile(file(rows) + " --currency NOK --from " + from);
+    }
+
+    private String until(Instant to, String... rows) throws IOException {
+        return reconcile(file(rows) + " --currency NOK --from " + start + " --to " + to);
+    }
+
+    @Test
+    void aRequestThatStandsForAnotherRefundShowsInTheEntries() throws IOException {
+        String own = idOf("refund", id, "300", "--json");
+        Instant edge = now();
+        notify("refund.succeeded", "re_2", 300);
+        String first = "refund,re_1,-3.00,nok,#,," + own;
+        String second = "refund,re_2,-3.00,nok,#";
+        assertThat(since(start, CHARGE, second)).isEqualTo("0");
+        assertThat(since(start, CHARGE, first, second)).startsWith("4; differs total: ");
+        assertThat(until(edge, CHARGE, first)).startsWith("4; differs total: ");
+        assertThat(since(start, CHARGE, "refund,re_1,-3.00,nok,#", second)).isEqualTo("4; missing_in_ledger refund");
+    }
+
+    @Test
+    void aRefundThatGrowsLaterDiffersInTheLaterPeriod() throws IOException {
+        notify("refund.succeeded", "re_1", 300);
+        Instant edge = now();
+        notify("refund.succeeded", "re_1", 900);
+        assertThat(since(edge)).isEqualTo("4; missing_in_report refund: the ledger was told two amounts for it");
+        assertThat(since(start, CHARGE, "refund,re_1,-3.00,nok,#")).startsWith("4; differs refund");
+    }
+
+    @Test
+    void aRefundAtThePeriodsEdgeIsNamedOrRefutedByItsDate() throws IOException {
+        succeed(id);
+        Instant edge = now();
+        notify("refund.succeeded", "re_1", 300);
+        String row = "refund,re_1,-3.00,nok,#,";
+        assertThat(until(edge, CHARGE)).isEqualTo("0");
+        assertThat(since(edge, row)).isEqualTo("0");
+        assertThat(until(edge, CHARGE, row)).startsWith("0; excused refund: the ledger heard of it just after --to");
+        assertThat(since(edge)).startsWith("0; excused refund: the ledger heard of it just after --from");
+        assertThat(until(edge, CHARGE, row + edge.plusSeconds(1))).startsWith("4; differs refund: a row was booked");
+        assertThat(since(edge, row + edge.minusSeconds(2))).startsWith("4; differs refund: a row was booked");
+    }
+
+    @Test
+    void aRowOfTheWrongKindNeverStandsInForTheCharge() throws IOException {
+        succeed(id);
+        assertThat(since(start, CHARGE, "fee,,-1.00,nok,#", "payout,po,-99.00,nok")).isEqualTo("0");
+        assertThat(since(start, "charge_failure,ch,100.00,nok,#"))
+                .isEqualTo("4; differs charge: a charge failure must be negative");
+        assertThat(since(start, CHARGE, CHARGE, "charge_failure,ch,-100.00,nok,#"))
+                .isEqualTo("4; differs charge: the ledger has heard of no failure");
+        assertThat(since(start, CHARGE, "other_adjustment,,-100.00,nok,#")).startsWith("4; missing_in_ledger total");
+        assertThat(since(start, CHARGE, "charge,ch,1.00,nok,pay_0")).contains("the ledger has no such payment");
+    }
+
+    @Test
+    void aDebitIsBookedWhenItIsSubmittedAndAgainWhenItBounces() throws IOException, InterruptedException {
+        String failure = "charge_failure,ch,-100.00,nok,#";
+        assertThat(since(start, CHARGE, failure)).startsWith("4; missing_in_ledger charge");
+        String debit = "'id':'py_#','amount':10000,'payment_intent':'pi','balance_transaction':'txn'";
+        stripe("charge.pending", debit);
+        assertThat(since(start, CHARGE)).isEqualTo("0");
+        assertThat(since(start, CHARGE, failure)).startsWith("4; differs charge");
+        Instant edge = now();
+        stripe("charge.failed", debit);
+        assertThat(List.of(until(edge, CHARGE), since(edge, failure), since(start, CHARGE, failure))).containsOnly("0");
+        assertThat(since(start, CHARGE)).isEqualTo("4; differs charge");
+    }
+
+    @Test
+    void aDisputeMayComeBackInPart() throws IOException, InterruptedException {
+        stripe("charge.dispute.closed", "'id':'du','charge':'ch_#','amount':10000,'status':'lost',"
+                + "'balance_transactions':[{'amount':-10000},{'amount':4000}]");
+        String taken = "dispute,du,-100.00,nok,#";
+        assertThat(since(start, CHARGE, taken, "dispute_reversal,du,40.00,nok,#")).isEqualTo("0");
+        assertThat(since(start, CHARGE, taken, "dispute_reversal,du,41.00,nok,#")).isEqualTo("4; differs dispute");
+        assertThat(since(start, CHARGE, taken)).isEqualTo("4; differs dispute");
+    }
+
+    @Test
+    void aConvertedChargeMayBeCapturedTwice() throws IOException, InterruptedException {
+        stripe("charge.captured", "'id':'ch_#','amount':10000,'amount_captured':9000,'captured':true");
+        String first = "charge,ch,3.70,usd,#,,,txn_1,";
+        String second = "charge,ch,4.60,usd,#,,,txn_2,";
+        assertThat(since(start, first + "40.00,nok", second + "50.00,nok")).isEqualTo("0");
+        assertThat(since(start, first + "90.00,nok", second + "90.00,nok")).isEqualTo("0");
+        assertThat(since(start, first + "90.00,nok", first + "90.00,nok")).isEqualTo("4; differs charge");
+        assertThat(since(start, first + "100.00,nok", second + "100.00,nok")).isEqualTo("4; differs charge");
+    }
+
+    @Test
+    void eachCurrencyMayHaveItsOwnFile() throws IOException {
+        String other = pay("TWD");
+        succeed(id);
+        succeed(other);
+        String kroner = file(CHARGE);
+        String dollars = file("charge,ch,100.00,twd," + other);
+        String period = " --from " + start;
+        assertThat(reconcile(kroner + " " + dollars + period)).isEqualTo("0");
+        assertThat(reconcile(kroner + period + " --currency nok")).isEqualTo("0");
+        assertThat(reconcile(kroner + period)).isEqualTo("4; missing_in_report charge");
+        assertThat(reconcile(kroner + period + " --currency NOK,TWD")).isEqualTo("4; missing_in_report charge");
+        assertThat(reconcile(kroner + " " + kroner + period + " --currency NOK")).isEqualTo("4; differs charge");
+    }
+}
