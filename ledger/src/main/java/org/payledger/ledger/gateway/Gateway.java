@@ -200,9 +200,9 @@ public final class Gateway {
             @Nullable String cursor, int limit) {
         return Futures.attempt(() -> statements.page(id, from, to, cursor, limit, true)).thenCompose(statement -> {
             if (statement.isEmpty()) return completedFuture(Optional.empty());
-            Page<Recorded> page = statement.get().page();
-            return Futures.all(page.data(), payment -> find(payment.id()).thenApply(Optional::orElseThrow))
-                    .thenApply(payments -> Optional.of(new Page<>(payments, page.nextCursor())));
+            Statement found = statement.get();
+            return new PaymentPages(calls).track(found.page(), last -> Statements.cursorAfter(id, found, last))
+                    .thenApply(Optional::of);
         });
     }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Hashes;
@@ -27,7 +28,6 @@ import org.payledger.ledger.protocol.Reply;
  * from shard to shard is copied before it is forgotten, so a gateway may die at any step.
  */
 final class Notices {
-    private static final byte[] START = new byte[0];
     private static final int MAX_SUBJECT_CHARACTERS = 255;
     private static final int MAX_DETAIL_CHARACTERS = 2000;
 
@@ -81,13 +81,13 @@ final class Notices {
 
     /** Before a claimed key is executed: moves its notices from its owner to the shard that executes it. */
     CompletableFuture<Boolean> handOver(KeyHash key, Reply.Claimed claim) {
-        return new Transfer(key, cursor -> calls.atOwner(key.slot(),
-                shard -> calls.read(shard, new Query.ParkedNotices(key, true, cursor))), toExecutor(claim)).run();
+        return handOver(key, claim, offset -> calls.atOwner(key.slot(),
+                shard -> calls.read(shard, new Query.ParkedNotices(key, true, offset))));
     }
 
     /** Moves a key's notices from a shard that holds them to the one that executes it. */
     CompletableFuture<Boolean> handOver(int holder, KeyHash key, Reply.Claimed claim) {
-        return new Transfer(key, from(holder, key), toExecutor(claim)).run();
+        return handOver(key, claim, from(holder, key));
     }
 
     /** Has a shard apply or list a key's notices, or passes them on to the shard that should. */
@@ -123,8 +123,8 @@ final class Notices {
         return errands.run(aids -> calls.write(shard, new Command.ReviewParked(key, claimTime, aids)));
     }
 
-    private Function<byte[], CompletableFuture<Reply>> from(int holder, KeyHash key) {
-        return cursor -> calls.read(holder, new Query.ParkedNotices(key, false, cursor));
+    private IntFunction<CompletableFuture<Reply>> from(int holder, KeyHash key) {
+        return offset -> calls.read(holder, new Query.ParkedNotices(key, false, offset));
     }
 
     private CompletableFuture<Reply> send(TransactionId payment, Notice notice, BooleanSupplier wanted) {
@@ -134,8 +134,15 @@ final class Notices {
         }, wanted);
     }
 
-    private Function<ParkedPage, CompletableFuture<Reply>> toExecutor(Reply.Claimed claim) {
-        return page -> calls.write(claim.shard(), new Command.Park(page, claim.time()));
+    /** The slot may be on the very shard that executes the key, which then has the notices already. */
+    private CompletableFuture<Boolean> handOver(KeyHash key, Reply.Claimed claim,
+            IntFunction<CompletableFuture<Reply>> read) {
+        return new Transfer(key,
+                offset -> read.apply(offset).thenApply(
+                        reply -> reply instanceof Reply.Notices page && page.shard() == claim.shard()
+                                ? Reply.ABSENT
+                                : reply),
+                page -> calls.write(claim.shard(), new Command.Park(page, claim.time()))).run();
     }
 
     private static Command.Flag flagOf(Anomaly.Kind kind, String subject, String detail) {
@@ -161,11 +168,11 @@ final class Notices {
     /** Copies one key's notices page by page, and then lets their holder forget them. */
     private final class Transfer {
         private final KeyHash key;
-        private final Function<byte[], CompletableFuture<Reply>> read;
+        private final IntFunction<CompletableFuture<Reply>> read;
         private final Function<ParkedPage, CompletableFuture<Reply>> write;
         private Reply.@Nullable Notices first;
 
-        Transfer(KeyHash key, Function<byte[], CompletableFuture<Reply>> read,
+        Transfer(KeyHash key, IntFunction<CompletableFuture<Reply>> read,
                 Function<ParkedPage, CompletableFuture<Reply>> write) {
             this.key = key;
             this.read = read;
@@ -173,17 +180,17 @@ final class Notices {
         }
 
         CompletableFuture<Boolean> run() {
-            return Futures.loop(START, cursor -> read.apply(cursor).thenCompose(reply -> copy(cursor, reply)));
+            return Futures.loop(0, offset -> read.apply(offset).thenCompose(reply -> copy(offset, reply)));
         }
 
-        private CompletableFuture<Optional<byte[]>> copy(byte[] cursor, Reply reply) {
+        private CompletableFuture<Optional<Integer>> copy(int offset, Reply reply) {
             if (!(reply instanceof Reply.Notices page)) return completedFuture(Optional.empty());
-            if (first == null || cursor.length == 0) first = page;
+            if (first == null) first = page;
             if (page.shard() != first.shard() || page.touched() != first.touched()) {
                 throw new Unavailable("the key's notifications are moving between shards", false);
             }
             return write.apply(page.page()).thenApply(_ -> {
-                if (page.cursor().length > 0) return Optional.of(page.cursor());
+                if (page.more()) return Optional.of(offset + page.page().notices().size());
                 // Only tidying: if this is lost, the janitor copies the notices again.
                 calls.write(page.shard(), new Command.ForgetParked(key, page.touched()));
                 return Optional.empty();

@@ -60,6 +60,12 @@ final class Statements {
         });
     }
 
+    /** The cursor of a page that is cut short after one of its rows. */
+    static String cursorAfter(String id, Statement statement, Recorded last) {
+        return Cursors.format(Cursor.class, new Cursor(id, statement.asOf(), Exact.valueOf(statement.opening()),
+                Exact.valueOf(statement.closing()), last.time(), last.shard(), last.position()));
+    }
+
     private CompletableFuture<Exact> balance(String id, long asOf) {
         return asOf == 0
                 ? completedFuture(Exact.ZERO)

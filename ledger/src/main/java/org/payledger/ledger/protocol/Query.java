@@ -55,6 +55,10 @@ public sealed interface Query {
     @Tag(7)
     record Find(TransactionId id) implements Query {}
 
+    /** Like {@link Find}, but a payment with more refunds and disputes than this is only called {@link Reply.Large}. */
+    @Tag(102)
+    record FindSmall(TransactionId payment, int mostParts) implements Query {}
+
     @Tag(8)
     record Timeline(TransactionId id) implements Query {}
 
@@ -87,7 +91,7 @@ public sealed interface Query {
 
     /** @param asOwner whether only the key's owner may answer */
     @Tag(100)
-    record ParkedNotices(KeyHash key, boolean asOwner, byte[] cursor) implements Query {}
+    record ParkedNotices(KeyHash key, boolean asOwner, int offset) implements Query {}
 
     /** Some of the matters that this shard met and another must list. */
     @Tag(101)

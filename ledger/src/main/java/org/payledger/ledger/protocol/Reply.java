@@ -142,11 +142,15 @@ public sealed interface Reply {
 
     /** A page of the notices that a shard has parked under a key. */
     @Tag(100)
-    record Notices(int shard, long touched, ParkedPage page, byte[] cursor) implements Reply {}
+    record Notices(int shard, long touched, ParkedPage page, boolean more) implements Reply {}
 
     /** The key's claim named this shard, but has had no result here and may have been redirected. */
     @Tag(103)
     record Unsure() implements Reply {}
+
+    /** @param parts how many refunds and disputes the payment has */
+    @Tag(104)
+    record Large(int parts) implements Reply {}
 
     /** The shard keeps these until it is told to forget them. */
     @Tag(101)

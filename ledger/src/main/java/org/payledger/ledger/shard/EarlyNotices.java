@@ -90,8 +90,9 @@ final class EarlyNotices {
         if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
         Queue queue = parked.open(key);
         Reply reply = order.run(queue != null && queue.disputed());
-        Recorded payment = queue == null ? null : paymentOf(reply);
-        if (payment != null) parked.drain(key, notices -> applyAll(payment, notices, command.aids()));
+        Recorded payment = paymentOf(reply);
+        if (queue != null && payment != null)
+            parked.drain(key, queue, notices -> applyAll(payment, notices, command.aids()));
         return reply;
     }
 
@@ -112,6 +113,7 @@ final class EarlyNotices {
 
     /** The keys on a page that need {@link #review}. */
     Reply due(byte[] cursor) {
+        if (header.parkedKeys == 0) return new Reply.Names(List.of(), RowKeys.FIRST);
         Rows.Page<Queue> page = parked.keys(cursor, 0, SlotMap.SLOTS);
         List<String> due = new ArrayList<>();
         for (Rows.Row<Queue> row : page.rows()) {
@@ -133,12 +135,12 @@ final class EarlyNotices {
         return switch (verdict(key, queue, command.claimTime())) {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
-            case Verdict.Apply(Recorded payment) -> parked.removePage(key, notice -> {
+            case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, notice -> {
                 Reply reply = payments.apply(journal.track(payment), notice, command.aids());
                 if (!Payments.isDone(reply)) left[0] = reply;
                 return Payments.isDone(reply);
             }) ? Reply.OK : left[0];
-            case Verdict.Unmatched _ -> parked.removePage(key, notice -> {
+            case Verdict.Unmatched _ -> parked.removePage(key, queue, notice -> {
                 anomalies.unmatched(key.slot(), queue.key(), notice);
                 return true;
             }) ? Reply.OK : left[0];
@@ -150,9 +152,11 @@ final class EarlyNotices {
         if (query.asOwner() && !territory.owns(key.slot())) return territory.moved(key.slot());
         Queue queue = parked.get(key);
         if (queue == null) return Reply.ABSENT;
-        Rows.Page<Notice> page = parked.page(key, query.cursor());
-        return new Reply.Notices(territory.shard, queue.touched(),
-                new ParkedPage(queue.key(), queue.since(), page.map(Rows.Row::value)), page.next());
+        // A page of a queue that has changed is refused by its reader, so the offset need only be in range.
+        int from = Math.clamp((long) queue.first() + query.offset(), queue.first(), queue.next());
+        List<Notice> page = parked.page(key, queue, from);
+        return new Reply.Notices(territory.shard, queue.touched(), new ParkedPage(queue.key(), queue.since(), page),
+                from + page.size() < queue.next());
     }
 
     /** Takes a copy of notices from another shard: as the one that a claim names, or with no claim as the owner. */
@@ -167,7 +171,7 @@ final class EarlyNotices {
     /** Anything that came after the copy was read, even a copy coming back, keeps the notices here. */
     Reply forget(Command.ForgetParked command) {
         Queue queue = parked.open(command.key());
-        if (queue != null && queue.touched() == command.touched()) parked.drain(command.key(), _ -> {});
+        if (queue != null && queue.touched() == command.touched()) parked.drain(command.key(), queue, _ -> {});
         return Reply.OK;
     }
 
@@ -232,8 +236,9 @@ final class EarlyNotices {
             return;
         }
         int[] pages = {0};
-        parked.drain(key, notices -> packer.accept(RowKeys.concat(RowKeys.key(key), RowKeys.position(pages[0]++)),
-                new Parcel.OfNotices(key, new ParkedPage(queue.key(), queue.since(), notices))));
+        parked.drain(key, queue,
+                notices -> packer.accept(RowKeys.concat(RowKeys.key(key), RowKeys.position(pages[0]++)),
+                        new Parcel.OfNotices(key, new ParkedPage(queue.key(), queue.since(), notices))));
     }
 
     private Verdict verdict(KeyHash key, Queue queue, @Nullable Long confirmed) {

@@ -3,8 +3,10 @@ package org.payledger.ledger.shard;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
@@ -18,20 +20,21 @@ import org.payledger.ledger.store.Table;
 
 /** The notices that wait under each key on this shard. Each has its own rows, so one more costs the same as the first. */
 public final class ParkedNotices {
-    static final int PAGE = 500;
-
+    private static final int PAGE = 500;
     private static final int KEYS_PER_PAGE = 200;
-    private static final byte[] KEYS = {'k'};
+    /** The last rows of the table, so that a scan of them ends without passing over deleted notices. */
+    private static final byte[] KEYS = {'w'};
 
     /**
      * A key that has notices.
      *
      * @param claimTime the time of the claim by which this shard executes the key, or 0 if it is not known to
-     * @param touched when anything last came, new or not
+     * @param touched when anything last came, new or not, or left
+     * @param first the number of the first notice that is left
      * @param next the number of the next notice, which is also how many have come
      * @param disputed whether one is about a dispute
      */
-    public record Queue(String key, long claimTime, long since, long touched, int next, boolean disputed) {}
+    public record Queue(String key, long claimTime, long since, long touched, int first, int next, boolean disputed) {}
 
     private final Rows<Queue> queues;
     private final Rows<Notice> notices;
@@ -82,7 +85,7 @@ public final class ParkedNotices {
         Queue queue = get(key);
         if (queue == null) {
             if (page.notices().isEmpty()) return;
-            queue = new Queue(page.key(), 0, 0, 0, 0, false);
+            queue = new Queue(page.key(), 0, 0, 0, 0, 0, false);
             header.parkedKeys++;
         }
         int next = queue.next;
@@ -96,13 +99,14 @@ public final class ParkedNotices {
                     || (notice instanceof Notice.Plain(Fact fact, _) && fact.type().isDispute());
         }
         queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.claimTime, claimTime),
-                next == queue.next ? queue.since : Math.max(queue.since, page.since()), header.clock, next, disputed));
+                next == queue.next ? queue.since : Math.max(queue.since, page.since()), header.clock, queue.first, next,
+                disputed));
     }
 
-    /** The notices after a cursor, which is empty at first. */
-    Rows.Page<Notice> page(KeyHash key, byte[] cursor) {
-        byte[] prefix = prefix('n', key);
-        return notices.page(cursor.length == 0 ? prefix : cursor, row -> RowKeys.startsWith(row, prefix), PAGE);
+    /** Some notices from a number on. They are read singly, as a scan would pass over every deleted row after them. */
+    List<Notice> page(KeyHash key, Queue queue, int from) {
+        return IntStream.range(from, Math.min(queue.next, from + PAGE))
+                .mapToObj(number -> Objects.requireNonNull(notices.get(noticeKey(key, number)))).toList();
     }
 
     /**
@@ -110,26 +114,30 @@ public final class ParkedNotices {
      *
      * @return whether none is left
      */
-    boolean removePage(KeyHash key, Predicate<Notice> dealtWith) {
-        Rows.Page<Notice> page = page(key, RowKeys.FIRST);
-        for (Rows.Row<Notice> row : page.rows()) {
-            if (!dealtWith.test(row.value())) return false;
-            remove(key, row);
+    boolean removePage(KeyHash key, Queue queue, Predicate<Notice> dealtWith) {
+        int first = queue.first;
+        for (Notice notice : page(key, queue, first)) {
+            if (!dealtWith.test(notice)) break;
+            remove(key, first++, notice);
         }
-        if (page.next().length > 0) return false;
-        removeQueue(key);
-        return true;
+        if (first == queue.next) {
+            removeQueue(key);
+            return true;
+        }
+        queues.put(queueKey(key),
+                new Queue(queue.key, queue.claimTime, queue.since, header.clock, first, queue.next, queue.disputed));
+        return false;
     }
 
     /** Removes all of a key's notices, and gives each page of them to an action. */
-    void drain(KeyHash key, Consumer<List<Notice>> action) {
-        byte[] cursor = RowKeys.FIRST;
-        do {
-            Rows.Page<Notice> page = page(key, cursor);
-            page.rows().forEach(row -> remove(key, row));
-            action.accept(page.map(Rows.Row::value));
-            cursor = page.next();
-        } while (cursor.length > 0);
+    void drain(KeyHash key, Queue queue, Consumer<List<Notice>> action) {
+        for (int number = queue.first; number < queue.next;) {
+            List<Notice> page = page(key, queue, number);
+            for (Notice notice : page) {
+                remove(key, number++, notice);
+            }
+            action.accept(page);
+        }
         removeQueue(key);
     }
 
@@ -144,9 +152,9 @@ public final class ParkedNotices {
         return new KeyHash(ByteBuffer.wrap(row).getChar(1), RowKeys.digestOf(row));
     }
 
-    private void remove(KeyHash key, Rows.Row<Notice> row) {
-        notices.delete(row.key());
-        seen.delete(seenKey(key, row.value()));
+    private void remove(KeyHash key, int number, Notice notice) {
+        notices.delete(noticeKey(key, number));
+        seen.delete(seenKey(key, notice));
     }
 
     private void removeQueue(KeyHash key) {

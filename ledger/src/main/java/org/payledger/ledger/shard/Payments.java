@@ -24,6 +24,7 @@ import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 
@@ -138,6 +139,15 @@ final class Payments {
         return new Reply.Found(new Tracked(payment,
                 new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment).amount()),
                         state.parts() == 0 ? List.of() : rows.parts(payment.position())))));
+    }
+
+    Reply findSmall(Query.FindSmall query) {
+        Tracked payment = journal.findPayment(query.payment());
+        if (payment == null) return Reply.ABSENT;
+        int parts = payment.sequel() instanceof Sequel.Totalled(PaymentState state, _)
+                ? state.parts()
+                : payment.known().facts().parts().size();
+        return parts > query.mostParts() ? new Reply.Large(parts) : viewed(new Reply.Found(payment));
     }
 
     static boolean isDone(Reply applied) {

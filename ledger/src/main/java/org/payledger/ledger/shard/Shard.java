@@ -287,6 +287,7 @@ public final class Shard {
                 Recorded found = journal.find(id);
                 yield found == null ? Reply.ABSENT : payments.viewed(new Reply.Found(journal.track(found)));
             }
+            case Query.FindSmall find -> payments.findSmall(find);
             case Query.FindKey(KeyHash key, long claimTime) -> payments.viewed(keyed.find(key, claimTime));
             case Query.ClaimOf(long keyPrefix) -> keyed.claimOf(keyPrefix);
             case Query.BalanceAt(String id, long asOf) -> accounts.balanceAt(id, asOf);

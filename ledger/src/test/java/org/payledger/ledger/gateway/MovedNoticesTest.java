@@ -102,12 +102,14 @@ final class MovedNoticesTest extends LedgerScript {
         assertThat(balance(shop)).isEqualTo(60);
     }
 
-    @Test
-    void manyPagesOfFactsMoveAndAreAppliedWithTheirPayment() {
+    /** The payment runs on shard 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void manyPagesOfFactsMoveAndAreAppliedWithTheirPayment(int owner) {
         world.await(CompletableFuture.allOf(IntStream.range(0, 1200)
                 .mapToObj(i -> gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + i, 1)))
                 .toArray(CompletableFuture<?>[]::new)));
-        moveShardOne();
+        world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, owner));
         submit(key, payment(ann, shop, 2000, 0));
         assertThat(balance(shop)).isEqualTo(800);
     }

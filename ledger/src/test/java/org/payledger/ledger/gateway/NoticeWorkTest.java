@@ -10,11 +10,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.shard.RuleVersion;
 
 /** A fact's work does not grow with the facts before it, also where release 0.3.0 stored those. */
 final class NoticeWorkTest {
-    /** The most that one step may read and write. A payment's first fact takes about half of it. */
+    /** The most that one step may read and write. */
     private static final long STEP_BYTES = 2000;
 
     private final OneShard ledger = new OneShard();
@@ -75,6 +76,18 @@ final class NoticeWorkTest {
             listed += page.data().size();
         }
         assertThat(listed).isEqualTo(1000);
+    }
+
+    @Test
+    void aPageOfPaymentsWithManyRefundsEndsEarlyAndLosesNone() {
+        for (Recorded payment : IntStream.range(0, 8).mapToObj(i -> ledger.pay("order-" + i, 2000)).toList()) {
+            IntStream.range(0, 2000).forEach(number -> ledger.notify(payment, refund(number)));
+        }
+        Page<Tracked> first = ledger.await(ledger.gateway.payments("shop", null, null, null, 100)).orElseThrow();
+        Page<Tracked> rest = ledger.await(ledger.gateway.payments("shop", null, null, first.nextCursor(), 100))
+                .orElseThrow();
+        assertThat(first.data()).hasSize(5).allMatch(payment -> payment.view().lines().size() == 2000);
+        assertThat(rest.data()).hasSize(3).doesNotContainAnyElementsOf(first.data());
     }
 
     private void eachIsLight(int steps, IntConsumer step) {

@@ -167,10 +167,28 @@ class ApiTest {
 
         JsonNode exception = node.get("/v1/exceptions").json().at("/data/0");
         assertThat(exception.required("kind").asString()).isEqualTo("unknown_payment");
-        node.post("/v1/exceptions/" + exception.required("id").asString() + "/close", "{'note':'a typo'}");
+        String close = "/v1/exceptions/" + exception.required("id").asString() + "/close";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(node.post(close, "{'note':'a typo'}").body()).contains(json("'already_closed':false"));
+        }
+        assertThat(node.post(close, "{'note':'fraud'}").body())
+                .contains(json("'note':'a typo','already_closed':true"));
         assertThat(allPages("/v1/exceptions?status=open", "/id")).isEmpty();
         assertThat(allPages("/v1/exceptions?status=closed", "/note")).containsExactly("a typo");
         assertRefused(node.post("/v1/exceptions/x/close", "{'note':'n'}"), 404, "exception_not_found");
+    }
+
+    @Test
+    void theProcessorsTimesTellALateWinFromAContradiction() {
+        node.pay("k", 100);
+        String dispute = "{'id':'e','payment_key':'k','dispute':'d','amount':30,'type':'dispute.";
+        node.signed("/v1/notifications", dispute + "won'}");
+        node.signed("/v1/notifications", dispute + "lost','timestamp':'2026-03-01T12:00:00+02:00'}");
+        assertThat(allPages("/v1/exceptions?status=open", "/kind")).containsExactly("contradiction");
+        assertRefused(node.signed("/v1/notifications", dispute + "won','timestamp':'noon'}"), 400, "invalid_request");
+        node.signed("/v1/notifications", dispute + "won','timestamp':'2026-03-01T11:00:00Z'}");
+        assertThat(allPages("/v1/exceptions?status=open", "/kind")).isEmpty();
+        assertThat(node.get("/v1/payments?key=k").json().at("/disputes/0/status").asString()).isEqualTo("won");
     }
 
     @Test
