@@ -100,3 +100,10 @@ groups:
         annotations:
           summary: "The audit on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
           runbook: docs/runbook.md#slow-or-overloaded
+
+      - alert: PayledgerWrongClock
+        expr: payledger_clock_jump_seconds != 0 or payledger_ledger_time_lag_seconds > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger time does not follow the clock of {{ $labels.instance }}"
+          runbook: docs/runbook.md#wrong-clocks

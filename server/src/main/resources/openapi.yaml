@@ -721,6 +721,33 @@ paths:
                 count: {type: integer, minimum: 1, maximum: 4096}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
+  /v1/cluster/time:
+    post:
+      operationId: advanceTime
+      summary: Move ledger time forward, as it does not by itself follow clocks that are over seven days ahead (admin)
+      description: >-
+        It cannot be undone, and ages no key and no hold. A time that has passed changes nothing. One that is over a
+        minute ahead of the answering node's clock is 400.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to]
+              additionalProperties: false
+              properties:
+                to: {type: string, format: date-time}
+      responses:
+        '200':
+          description: Every shard has reached the time.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time]
+                properties:
+                  time: {type: string, format: date-time, description: Ledger time now.}
   /v1/cluster/cuts:
     post:
       operationId: requestCut

@@ -25,6 +25,7 @@ final class Calls {
     /** With the pauses of {@link #pause}, a slot may be between shards for about two seconds. */
     private static final int MAX_HOPS = 45;
     private static final int MAX_PAUSE_MILLIS = 50;
+    private static final int MAX_SWEEPS = 100;
 
     private final class Outbox {
         final int shard;
@@ -107,6 +108,26 @@ final class Calls {
                 : reply.thenCompose(first -> first instanceof Reply.Behind
                         ? write(shard, new Command.Tick()).thenCompose(_ -> read(shard, query))
                         : completedFuture(first));
+    }
+
+    /** Reads what accounts hold. If one has too many expired holds for a read to leave out, it has them released. */
+    CompletableFuture<Reply> readHeld(int shard, Query query) {
+        return read(shard, query).thenCompose(reply -> reply instanceof Reply.Unswept(String account)
+                ? writeUntilDone(shard, new Command.Expire(account)).thenCompose(_ -> readHeld(shard, query))
+                : completedFuture(reply));
+    }
+
+    /** Repeats a command that may need several log entries to release an account's expired holds. */
+    CompletableFuture<Reply> writeUntilDone(int shard, Command command) {
+        return writeUntilDone(shard, command, MAX_SWEEPS);
+    }
+
+    private CompletableFuture<Reply> writeUntilDone(int shard, Command command, int left) {
+        return write(shard, command).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Later)) return completedFuture(reply);
+            if (left == 1) throw new Unavailable("the account's expired holds are being released", false);
+            return writeUntilDone(shard, command, left - 1);
+        });
     }
 
     /** Calls the owner of a slot, following it if it has moved. */

@@ -178,6 +178,11 @@ public final class Gateway {
         return snapshots.take();
     }
 
+    /** Moves ledger time forward for good, as an operator must after a stop of over a week. Returns the new time. */
+    public CompletableFuture<Long> advanceTime(long micros) {
+        return snapshots.advanceTime(micros);
+    }
+
     /** Every account's balance. Without a time, the first page takes the present one and the cursor keeps it. */
     public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, @Nullable String cursor, int limit) {
         return balances(asOf, 0, 1, cursor, limit);

@@ -112,7 +112,7 @@ final class Gathers {
     private CompletableFuture<List<Aid>> collect(Round round, Series series) {
         String id = round.home.id();
         return Futures.all(round.home.activeLinks(), link -> calls
-                .write(link.shard(), new Command.Gather(id, round.countersFor(link.shard()), round.missing))
+                .writeUntilDone(link.shard(), new Command.Gather(id, round.countersFor(link.shard()), round.missing))
                 .thenApply(Reply.Part.class::cast))
                 .thenApply(parts -> SpanView.of(round.home, parts))
                 .thenCompose(first -> {

@@ -20,6 +20,12 @@ import org.payledger.ledger.protocol.Reply;
 
 /** The ledger as of a time T: each shard's records up to T, read once that shard's clock has reached T. */
 final class Snapshots {
+    /** A page of balances ends early once it has cost this much, where visiting a sub-account costs 1. */
+    private static final int PAGE_COST = 20_000;
+    private static final int QUERY_COST = 100;
+    /** More for a query that stopped within its range, and so may have looked at thousands of rows. */
+    private static final int SCAN_COST = 2000;
+
     /** Where a listing of balances goes on. */
     private record Cursor(long asOf, int slot, String id, int endSlot) {}
 
@@ -32,15 +38,31 @@ final class Snapshots {
     }
 
     CompletableFuture<Snapshot> take() {
-        return now().thenCompose(asOf -> tickAll().thenApply(statuses -> {
-            Map<String, Exact> totals = new TreeMap<>();
-            for (ShardStatus status : statuses) {
-                status.totals().forEach(total -> totals.merge(total.currency(), total.net(), Exact::add));
-            }
-            return new Snapshot(asOf,
-                    totals.entrySet().stream().map(total -> new Total(total.getKey(), total.getValue())).toList(),
-                    statuses.size());
-        }));
+        return now().thenCompose(asOf -> tickAll().thenCompose(statuses -> Futures
+                .all(IntStream.range(0, statuses.size()).boxed().toList(), shard -> recount(shard, asOf))
+                .thenApply(recounts -> {
+                    // The running totals are zero, but name every currency even before a large shard's first recount.
+                    Map<String, Exact> totals = new TreeMap<>();
+                    Stream.concat(statuses.stream().map(ShardStatus::totals), recounts.stream()).flatMap(List::stream)
+                            .forEach(total -> totals.merge(total.currency(), total.net(), Exact::add));
+                    return new Snapshot(asOf,
+                            totals.entrySet().stream().map(total -> new Total(total.getKey(), total.getValue()))
+                                    .toList(),
+                            statuses.size());
+                })));
+    }
+
+    /** Takes every shard's clock to a time at least. Nothing can take them back. */
+    CompletableFuture<Long> advanceTime(long time) {
+        calls.saw(time);
+        return tickAll().thenApply(_ -> calls.clock());
+    }
+
+    private CompletableFuture<List<Total>> recount(int shard, long after) {
+        return calls.read(shard, new Query.Recount(after)).thenCompose(
+                reply -> reply instanceof Reply.Totals(List<Total> totals)
+                        ? completedFuture(totals)
+                        : recount(shard, after));
     }
 
     /** Fails unless some shard has reached the time, so that no caller can push the ledger's clock ahead. */
@@ -60,24 +82,28 @@ final class Snapshots {
         if (cursor == null) {
             return (asOf == null ? now() : past(asOf)).thenCompose(time -> fill(
                     new Cursor(time, bound(partition, partitions), "", bound(partition + 1, partitions)), limit,
-                    List.of()));
+                    List.of(), 0));
         }
         Cursor from = Cursors.parse(Cursor.class, cursor);
         Cursors.check(from.asOf > 0 && from.slot >= 0 && from.slot < from.endSlot && from.endSlot <= SlotMap.SLOTS
                 && (asOf == null || asOf == from.asOf));
-        return past(from.asOf).thenCompose(_ -> fill(from, limit, List.of()));
+        return past(from.asOf).thenCompose(_ -> fill(from, limit, List.of(), 0));
     }
 
-    private CompletableFuture<Page<Balance>> fill(Cursor from, int limit, List<Balance> before) {
+    private CompletableFuture<Page<Balance>> fill(Cursor from, int limit, List<Balance> before, int cost) {
         if (from.slot >= from.endSlot) return completedFuture(new Page<>(before, null));
-        if (before.size() == limit) return completedFuture(new Page<>(before, Cursors.format(Cursor.class, from)));
+        if (before.size() == limit || cost >= PAGE_COST) {
+            return completedFuture(new Page<>(before, Cursors.format(Cursor.class, from)));
+        }
         Query query = new Query.Homes(from.slot, from.id, from.endSlot, from.asOf, limit - before.size());
         return calls.atOwner(from.slot, shard -> calls.read(shard, query)).thenCompose(reply -> {
             Reply.Homes homes = (Reply.Homes) reply;
+            int spent = cost + QUERY_COST + (homes.nextId().isEmpty() ? 0 : SCAN_COST)
+                    + homes.homes().stream().mapToInt(home -> home.links().size()).sum();
             return Futures.all(homes.homes(), home -> spans.balanceAt(home, from.asOf)
                     .thenApply(balance -> new Balance(home.id(), home.currency(), balance.toBigInteger())))
                     .thenCompose(found -> fill(new Cursor(from.asOf, homes.nextSlot(), homes.nextId(), from.endSlot),
-                            limit, Stream.concat(before.stream(), found.stream()).toList()));
+                            limit, Stream.concat(before.stream(), found.stream()).toList(), spent));
         });
     }
 

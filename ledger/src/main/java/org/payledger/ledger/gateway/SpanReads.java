@@ -43,10 +43,10 @@ final class SpanReads {
     }
 
     CompletableFuture<Optional<Outline>> outline(String id) {
-        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.read(shard, new Query.OutlineOf(id)))
+        return calls.atOwner(SlotMap.slotOf(id), shard -> calls.readHeld(shard, new Query.OutlineOf(id)))
                 .thenCompose(reply -> reply instanceof Reply.Outlined(Outline outline)
                         ? completedFuture(Optional.of(outline))
-                        : unused(id, 0).thenApply(home -> home.map(Outline::of)));
+                        : unused(id, 0).thenApply(home -> home.map(empty -> Outline.of(empty, Exact.ZERO))));
     }
 
     /** Waits after so many reads whose sum could hold a debit without the credit that paid for it, or gives up. */

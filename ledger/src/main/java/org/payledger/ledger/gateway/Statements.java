@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
@@ -86,7 +87,8 @@ final class Statements {
                     : row -> row.transaction().entryOf(from.account).amount() != 0;
             return new Merge<Recorded>(
                     (shard, last, count) -> entries(shard, last == null ? from : from.after(last), count), ORDER,
-                    wanted, last -> Cursors.format(Cursor.class, from.after(last)), request.limit).page(shards);
+                    wanted, last -> Cursors.format(Cursor.class, from.after(last)), request.limit,
+                    row -> Transaction.CODEC.encode(row.transaction()).length).page(shards);
         }).thenApply(page -> Optional
                 .of(new Statement(from.asOf, from.opening.toBigInteger(), from.closing.toBigInteger(), page)));
     }

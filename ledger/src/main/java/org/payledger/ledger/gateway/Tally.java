@@ -33,7 +33,7 @@ final class Tally {
         for (Tally tally : tallies) {
             accounts.add(tally.account);
         }
-        return calls.read(shard, new Query.SharesOf(accounts)).thenAccept(reply -> {
+        return calls.readHeld(shard, new Query.SharesOf(accounts)).thenAccept(reply -> {
             List<Reply.Shares.Share> shares = ((Reply.Shares) reply).shares();
             for (int i = 0; i < tallies.size(); i++) {
                 Tally tally = tallies.get(i);

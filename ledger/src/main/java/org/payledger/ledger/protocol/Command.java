@@ -114,6 +114,10 @@ public sealed interface Command {
     @Tag(15)
     record Tick() implements Command {}
 
+    /** Releases one account's expired holds, or as many as a log entry may. */
+    @Tag(121)
+    record Expire(String account) implements Command {}
+
     /** Lists these payments if they are still pending, and notes that all up to a position have been looked at. */
     @Tag(16)
     record FlagOverdue(List<Long> positions, long upTo) implements Command {}

@@ -24,7 +24,8 @@ public record Outline(AccountKind kind, String currency, Home home, Exact balanc
 
     private record Route(List<Stop> stops) {}
 
-    public static Outline of(HomeView view) {
+    /** @param expired how much of what the home's own part holds is for holds that have expired */
+    public static Outline of(HomeView view, Exact expired) {
         Sums known = view.sums();
         List<Stop> stops = new ArrayList<>(view.links().size());
         for (Link link : view.links()) {
@@ -35,7 +36,7 @@ public record Outline(AccountKind kind, String currency, Home home, Exact balanc
                 known = known.plus(frozen.sums());
             }
         }
-        return new Outline(view.kind(), view.currency(), view.home(), known.balance(), known.held(),
+        return new Outline(view.kind(), view.currency(), view.home(), known.balance(), known.held().subtract(expired),
                 view.links().size() + 1, stops.size(), stops.isEmpty() ? NO_ROUTE : ROUTES.encode(new Route(stops)));
     }
 

@@ -11,6 +11,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Tracked;
 
 /** A shard's answer to a command or query. A returned cursor is empty when there is no more. */
@@ -184,6 +185,13 @@ public sealed interface Reply {
 
     @Tag(121)
     record KeyClaim(KeyHash key, Claim claim) implements Reply {}
+
+    /** The account has too many expired holds for a read to leave them out. See {@link Command.Expire}. */
+    @Tag(122)
+    record Unswept(String account) implements Reply {}
+
+    @Tag(123)
+    record Totals(List<Total> totals) implements Reply {}
 
     /** The date has jumped past a hold's expiry time, and may yet come back. */
     @Tag(55)

@@ -31,6 +31,7 @@ final class AccountBook {
     private final Rows<AccountRow.Span> spans;
     private final Header header;
     private final Territory territory;
+    private final Recount recount;
     private Map<String, Account> loaded = new LinkedHashMap<>();
     /** Those loaded since {@link #saveFresh}. */
     private final List<Account> fresh = new ArrayList<>();
@@ -42,7 +43,8 @@ final class AccountBook {
     private int nextExpected;
     private boolean debtorSaved;
 
-    AccountBook(Store store, Header header, Territory territory) {
+    AccountBook(Store store, Header header, Territory territory, Recount recount) {
+        this.recount = recount;
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
         spans = new Rows<>(store, Table.SPANS, AccountRow.Span.class);
         this.header = header;
@@ -199,7 +201,9 @@ final class AccountBook {
             ableToRepay.add(account.id);
         }
         Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
-        header.addToTotal(account.currency, account.sums.balance().subtract(before));
+        Exact change = account.sums.balance().subtract(before);
+        header.addToTotal(account.currency, change);
+        recount.posted(account, change);
         rows.put(account.key, row);
         account.stored = row;
     }

@@ -11,11 +11,17 @@ import org.payledger.ledger.protocol.Reply;
 
 /** Answers about accounts, now or in the past. */
 final class AccountReads {
+    /** How many more rows a query may look at, since most may be of accounts that were opened after its time. */
+    private static final int ROWS_PER_QUERY = 2000;
+    private static final int LINKS_PER_QUERY = 5000;
+
     private final Territory territory;
     private final AccountBook book;
     private final History history;
+    private final Holds holds;
 
-    AccountReads(Territory territory, AccountBook book, History history) {
+    AccountReads(Territory territory, AccountBook book, History history, Holds holds) {
+        this.holds = holds;
         this.territory = territory;
         this.book = book;
         this.history = history;
@@ -29,20 +35,36 @@ final class AccountReads {
 
     Reply outline(String id) {
         Account home = book.find(id);
-        return home == null ? Reply.ABSENT : new Reply.Outlined(Outline.of(book.view(home, home.sums.balance())));
+        if (home == null) return Reply.ABSENT;
+        Exact held = holds.held(home);
+        if (held == null) return new Reply.Unswept(id);
+        return new Reply.Outlined(Outline.of(book.view(home, home.sums.balance()), home.sums.held().subtract(held)));
     }
 
     Reply homes(Query.Homes query) {
         if (!territory.owns(query.slot())) return territory.moved(query.slot());
         int end = Math.min(query.endSlot(), territory.endOfRange(query.slot()));
-        Rows.Page<AccountRow> page = book.rows.page(RowKeys.account(query.slot(), query.id()),
-                key -> RowKeys.slotOf(key) < end, query.limit());
         List<HomeView> views = new ArrayList<>();
-        for (Rows.Row<AccountRow> row : page.rows()) {
-            HomeView view = view(new Account(RowKeys.accountOf(row.key()), row.key(), row.value(), true), query.asOf());
-            if (view != null) views.add(view);
+        byte[] next = RowKeys.account(query.slot(), query.id());
+        int links = 0;
+        // The first rows are nearly always enough.
+        for (int count : new int[]{Math.min(query.limit(), ROWS_PER_QUERY), ROWS_PER_QUERY}) {
+            if (next.length == 0 || views.size() == query.limit()) break;
+            Rows.Page<AccountRow> page = book.rows.page(next, key -> RowKeys.slotOf(key) < end, count);
+            next = page.next();
+            for (Rows.Row<AccountRow> row : page.rows()) {
+                if (views.size() == query.limit() || links >= LINKS_PER_QUERY) {
+                    next = row.key();
+                    break;
+                }
+                HomeView view = view(new Account(RowKeys.accountOf(row.key()), row.key(), row.value(), true),
+                        query.asOf());
+                if (view == null) continue;
+                views.add(view);
+                links += view.links().size();
+            }
         }
-        byte[] next = page.next().length == 0 ? RowKeys.slot(end) : page.next();
+        if (next.length == 0) next = RowKeys.slot(end);
         return new Reply.Homes(views, RowKeys.slotOf(next), RowKeys.accountOf(next));
     }
 

@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.LedgerRules;
@@ -13,6 +14,9 @@ import org.payledger.ledger.protocol.Gap;
  * pass makes a key older. The rest is kept as {@link Gap}s. A jump or downtime thus only keeps keys for longer.
  */
 public final class Ageing {
+    /** A year after 1970. A shard that is added later counts from 0 until another shard's time reaches it. */
+    static final long BEFORE_ANY_LEDGER = TimeUnit.DAYS.toMicros(365);
+
     private static final int MAX_GAPS = 32;
     private static final int TOLERANCES_PER_WINDOW = 1024;
     /** Ledger time that is ahead of the date loses this part of real time, until the date has caught up. */
@@ -97,7 +101,7 @@ public final class Ageing {
      * otherwise be kept here for a whole life more, long after their results.
      */
     void inherit(List<Gap> older, long now) {
-        if (gaps.isEmpty() || gaps.getFirst().from() > 0) return;
+        if (gaps.isEmpty() || gaps.getFirst().from() > BEFORE_ANY_LEDGER) return;
         long born = gaps.removeFirst().to();
         gaps.addAll(0, older.stream().filter(gap -> gap.from() < born)
                 .map(gap -> new Gap(gap.from(), Math.min(gap.to(), born))).toList());

@@ -3,11 +3,14 @@ package org.payledger.ledger.shard;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
@@ -19,13 +22,16 @@ import org.payledger.ledger.store.Table;
  * undone, so both wait until the hold has had its time or the date has come back.
  */
 final class Holds {
-    private static final int EXPIRIES_PER_TICK = 5000;
+    private static final int EXPIRIES_PER_ENTRY = 5000;
 
     private final Rows<Rows.Present> deadlines;
     private final Header header;
     private final AccountBook book;
     private final Journal journal;
     private final Leaps leaps;
+    private final HoldIndex index;
+    /** How many more holds this log entry may expire. */
+    private int allowance;
 
     Holds(Store store, Header header, AccountBook book, Journal journal, Leaps leaps) {
         deadlines = new Rows<>(store, Table.DEADLINES, Rows.Present.class);
@@ -33,6 +39,11 @@ final class Holds {
         this.book = book;
         this.journal = journal;
         this.leaps = leaps;
+        index = new HoldIndex(store, header, leaps);
+    }
+
+    void beginEntry() {
+        allowance = EXPIRIES_PER_ENTRY;
     }
 
     /** The caller has checked the accounts and the funds. */
@@ -42,6 +53,7 @@ final class Holds {
         Recorded hold = journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
                 order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()), List.of());
         deadlines.put(deadline(hold), new Rows.Present());
+        if (header.follows(RuleVersion.V0_4)) index.add(hold);
         return hold;
     }
 
@@ -73,11 +85,51 @@ final class Holds {
         customer.sums = customer.sums.release(terms.amount());
         journal.setSequel(hold, how);
         deadlines.delete(deadline(hold));
+        if (header.follows(RuleVersion.V0_4)) index.remove(hold);
+    }
+
+    /** Releases an account's expired holds. Returns false if this log entry may not do all of that. */
+    boolean releaseExpired(Account account) {
+        if (account.sums.held().signum() == 0 || !header.follows(RuleVersion.V0_4)) return true;
+        if (!index.isCurrent()) catchUpIndex();
+        Rows.Page<Long> expired = index.expired(account.id, allowance);
+        allowance -= expired.rows().size();
+        expired.rows().forEach(row -> release(journal.read(RowKeys.positionOf(row.key())), true));
+        return expired.next().length == 0 && index.isCurrent();
+    }
+
+    Reply expire(String id) {
+        Account account = book.find(id);
+        return account == null || releaseExpired(account) ? Reply.OK : Reply.LATER;
+    }
+
+    /** What an account's holds have set aside without those that have expired, or null if too many have to tell. */
+    @Nullable
+    Exact held(Account account) {
+        Exact held = account.sums.held();
+        if (held.signum() == 0) return held;
+        Exact expired = index.expiredAmount(account.id);
+        return expired == null ? null : held.subtract(expired);
+    }
+
+    /** Shows a hold as expired even if nothing has released it yet. */
+    Tracked asOfNow(Tracked tracked) {
+        Recorded recorded = tracked.recorded();
+        return recorded.cause() instanceof Cause.Hold && tracked.sequel() == null && dueAt(recorded) <= header.clock
+                ? new Tracked(recorded, new Sequel.Released(true))
+                : tracked;
     }
 
     void expireDue() {
+        if (header.follows(RuleVersion.V0_4)) {
+            catchUpIndex();
+        } else {
+            // Earlier releases allowed this many for each tick.
+            allowance = EXPIRIES_PER_ENTRY;
+        }
         for (Rows.Row<Rows.Present> due : deadlines
-                .page(RowKeys.FIRST, key -> ByteBuffer.wrap(key).getLong() <= header.clock, EXPIRIES_PER_TICK).rows()) {
+                .page(RowKeys.FIRST, key -> ByteBuffer.wrap(key).getLong() <= header.clock, allowance).rows()) {
+            allowance--;
             deadlines.delete(due.key());
             Recorded hold = journal.read(RowKeys.positionOf(due.key()));
             // A deadline that was put off outlives its hold.
@@ -89,6 +141,10 @@ final class Holds {
                 release(hold, true);
             }
         }
+    }
+
+    private void catchUpIndex() {
+        allowance -= index.catchUp(deadlines, journal, allowance);
     }
 
     private long dueAt(Recorded hold) {

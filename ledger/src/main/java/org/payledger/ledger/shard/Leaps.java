@@ -1,5 +1,8 @@
 package org.payledger.ledger.shard;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.protocol.Gap;
@@ -7,28 +10,48 @@ import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /**
- * The steps of ledger time that may not really have passed, and so age no hold. Unlike the gaps of {@link Ageing} they
- * leave out ordinary downtime, since a key may be kept too long but a hold's funds should come back on time.
+ * How ledger time follows the leader's date. A <b>leap</b> is a step of over a second that no replica's stopwatch saw
+ * pass. It may be downtime or a wrong date, so it ages no hold. A date that is over a week ahead is not followed at all,
+ * since ledger time can never come back. Only an operator moves the time that far.
  */
 final class Leaps {
     private static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
-    /** Between two leaders nothing tells a wrong date from downtime, so only an unlikely outage is doubted. */
     private static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
 
     private final Rows<Gap> rows;
     private final Header header;
+    private final boolean founding;
+    /** For the end of each leap, the length of all leaps up to there. */
+    private final NavigableMap<Long, Long> totals = new TreeMap<>();
     private long dateMicros;
+    private boolean dateIgnored;
 
-    Leaps(Store store, Header header) {
+    /** @param founding false for a shard that is added later, which takes its first time from the other shards */
+    Leaps(Store store, Header header, boolean founding) {
         this.header = header;
+        this.founding = founding;
         rows = new Rows<>(store, Table.REGISTERS, Gap.class);
+        store.scan(Table.REGISTERS, RowKeys.LEAP, (key, value) -> {
+            if (!RowKeys.startsWith(key, RowKeys.LEAP)) return false;
+            count(rows.codec().decode(value));
+            return true;
+        });
+    }
+
+    /** The time of a new log entry. It is later than the last, even if the leader's date has gone back. */
+    long timeOfEntry(long leaderClockMicros, @Nullable Stopwatch stopwatch) {
+        long seen = header.clock + Math.max(1, header.ageing.seenUntil(stopwatch));
+        dateMicros = leaderClockMicros;
+        dateIgnored = header.follows(RuleVersion.V0_4) && (header.clock > 0 || !founding)
+                && leaderClockMicros - seen > LONGEST_OUTAGE_MICROS;
+        return dateIgnored ? seen : Math.max(header.clock + header.ageing.leastStep(stopwatch), leaderClockMicros);
     }
 
     /** Starts a log entry, which is about to take the shard's clock to a time. */
-    void enter(long leaderClockMicros, @Nullable Stopwatch stopwatch, long time) {
-        dateMicros = leaderClockMicros;
+    void enter(@Nullable Stopwatch stopwatch, long time) {
+        boolean downtimeCounts = !header.follows(RuleVersion.V0_4) && !header.ageing.watchedUntil(stopwatch);
         note(header.clock + header.ageing.seenUntil(stopwatch), time,
-                header.ageing.watchedUntil(stopwatch) ? TOLERANCE_MICROS : LONGEST_OUTAGE_MICROS);
+                downtimeCounts ? LONGEST_OUTAGE_MICROS : TOLERANCE_MICROS);
     }
 
     /** Called before another shard's time carries the clock forward. */
@@ -36,22 +59,34 @@ final class Leaps {
         note(header.clock, time, TOLERANCE_MICROS);
     }
 
-    /** The leader's date in this entry. Unlike ledger time, it comes back after a jump. */
+    /** The leader's date in this entry, unless it is ignored. Unlike ledger time, it comes back after a jump. */
     long dateMicros() {
-        return dateMicros;
+        return dateIgnored ? header.clock : dateMicros;
+    }
+
+    /** How far ledger time is behind a date that it does not follow, or 0. */
+    long lagMicros() {
+        boolean waitsForFirstTime = header.clock < Ageing.BEFORE_ANY_LEDGER;
+        return dateIgnored && !waitsForFirstTime ? Math.max(0, dateMicros - header.clock) : 0;
     }
 
     long microsSince(long time) {
-        return rows.page(key(time + 1), key -> RowKeys.startsWith(key, RowKeys.LEAP), Integer.MAX_VALUE).rows().stream()
-                .mapToLong(row -> row.value().length()).sum();
+        return microsUpTo(Long.MAX_VALUE) - microsUpTo(time);
+    }
+
+    long microsUpTo(long time) {
+        Map.Entry<Long, Long> last = totals.floorEntry(time);
+        return last == null ? 0 : last.getValue();
     }
 
     private void note(long from, long to, long beyondMicros) {
-        if (to - from > beyondMicros && header.follows(RuleVersion.V0_3) && header.clock > 0)
-            rows.put(key(to), new Gap(from, to));
+        if (to - from <= beyondMicros || !header.follows(RuleVersion.V0_3) || header.clock == 0) return;
+        Gap leap = new Gap(from, to);
+        rows.put(RowKeys.timed(RowKeys.LEAP, to, 0), leap);
+        count(leap);
     }
 
-    private static byte[] key(long end) {
-        return RowKeys.timed(RowKeys.LEAP, end, 0);
+    private void count(Gap leap) {
+        totals.put(leap.to(), microsUpTo(leap.to()) + leap.length());
     }
 }

@@ -39,8 +39,11 @@ final class Postings {
     private final AccountBook book;
     private final Journal journal;
     private final History history;
+    private final Holds holds;
 
-    Postings(Store store, Header header, Territory territory, AccountBook book, Journal journal, History history) {
+    Postings(Store store, Header header, Territory territory, AccountBook book, Journal journal, History history,
+            Holds holds) {
+        this.holds = holds;
         debts = new Rows<>(store, Table.DEBTS, Rows.Present.class);
         this.header = header;
         this.territory = territory;
@@ -88,8 +91,11 @@ final class Postings {
             long debit = -leg.amount();
             boolean isForced = forced.test(account.id);
             Exact debt = isForced ? Exact.ZERO : account.debt();
-            Exact missing = Exact.valueOf(debit).add(debt).subtract(account.rights());
+            Exact needed = Exact.valueOf(debit).add(debt);
+            boolean swept = needed.compareTo(account.rights()) <= 0 || holds.releaseExpired(account);
+            Exact missing = needed.subtract(account.rights());
             boolean lacks = missing.signum() > 0;
+            if (lacks && !swept) return Reply.LATER;
             if (!lacks && (account.isHome() || isForced || isSolvent(aids, account, debit))) {
                 if (debt.signum() > 0) indebting.add(leg);
                 continue;

@@ -42,6 +42,7 @@ public final class Shard {
     private final Header header;
     private final Territory territory;
     private final Journal journal;
+    private final Recount recount;
     private final AccountBook book;
     private final Postings postings;
     private final Spans spans;
@@ -73,14 +74,15 @@ public final class Shard {
         keyLifeMicros = rules.keyLifeMicros();
         territory = new Territory(number, genesis, store);
         journal = new Journal(number, store, header);
-        book = new AccountBook(store, header, territory);
+        recount = new Recount(store, header);
+        book = new AccountBook(store, header, territory, recount);
+        leaps = new Leaps(store, header, number < genesis.shards());
+        holds = new Holds(store, header, book, journal, leaps);
         History history = new History(store, journal);
-        postings = new Postings(store, header, territory, book, journal, history);
-        spans = new Spans(rules, header, territory, book, postings);
+        postings = new Postings(store, header, territory, book, journal, history, holds);
+        spans = new Spans(rules, header, territory, book, postings, holds);
         mending = new Mending(territory, book, postings, spans);
         keys = new Keys(store, rules, header);
-        leaps = new Leaps(store, header);
-        holds = new Holds(store, header, book, journal, leaps);
         lost = new LostClaims(store, header, territory, journal, keys);
         anomalies = new Anomalies(number, genesis, store, rules, header);
         overdue = new OverduePayments(store, rules, header, journal, anomalies);
@@ -93,7 +95,7 @@ public final class Shard {
         moves = new Moves(store, header, territory, book, postings, keys, early);
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
         keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked);
-        accounts = new AccountReads(territory, book, history);
+        accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
         lookahead = new Lookahead(store, header, book);
     }
@@ -112,9 +114,10 @@ public final class Shard {
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
         header.ruleVersion = version;
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums);
-        long time = Math.max(header.clock + header.ageing.leastStep(stopwatch), leaderClockMicros);
+        long time = leaps.timeOfEntry(leaderClockMicros, stopwatch);
+        holds.beginEntry();
         leaveFor(time);
-        leaps.enter(leaderClockMicros, stopwatch, time);
+        leaps.enter(stopwatch, time);
         header.ageing.enter(stopwatch, header.clock, time);
         arriveAt(time);
     }
@@ -166,6 +169,11 @@ public final class Shard {
         }
         book.forget();
         return Frames.finish(replies, header.clock);
+    }
+
+    /** How far ledger time is behind the leader's date, if that is too far for it to follow by itself; otherwise 0. */
+    public long lagMicros() {
+        return leaps.lagMicros();
     }
 
     public ShardStatus status() {
@@ -258,6 +266,7 @@ public final class Shard {
             case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);
             case Command.Remind remind -> mending.remind(remind);
             case Command.Rejoin(String id, Reply.Standing part) -> territory.asHome(id, () -> mending.rejoin(id, part));
+            case Command.Expire(String account) -> holds.expire(account);
             case Command.Tick _ -> {
                 holds.expireDue();
                 early.tick();
@@ -285,7 +294,9 @@ public final class Shard {
             case Query.SharesOf(List<String> ids) -> spans.shares(ids);
             case Query.Find(TransactionId id) -> {
                 Recorded found = journal.find(id);
-                yield found == null ? Reply.ABSENT : payments.viewed(new Reply.Found(journal.track(found)));
+                yield found == null
+                        ? Reply.ABSENT
+                        : payments.viewed(new Reply.Found(holds.asOfNow(journal.track(found))));
             }
             case Query.FindSmall find -> payments.findSmall(find);
             case Query.FindKey(KeyHash key, long claimTime) -> payments.viewed(keyed.find(key, claimTime));
@@ -298,6 +309,7 @@ public final class Shard {
                 Recorded found = journal.find(id);
                 yield new Reply.Transactions(found == null ? List.of() : journal.timeline(found), false);
             }
+            case Query.Recount asked -> recount.answer(asked);
             case Query.Status _ -> new Reply.Status(status());
             case Query.Anomalies list -> anomalies.list(list);
             case Query.GetRegister(String name) -> new Reply.Value(registers.get(name));

@@ -28,8 +28,10 @@ final class Spans {
     private final Territory territory;
     private final AccountBook book;
     private final Postings postings;
+    private final Holds holds;
 
-    Spans(LedgerRules rules, Header header, Territory territory, AccountBook book, Postings postings) {
+    Spans(LedgerRules rules, Header header, Territory territory, AccountBook book, Postings postings, Holds holds) {
+        this.holds = holds;
         this.rules = rules;
         this.header = header;
         this.territory = territory;
@@ -80,6 +82,8 @@ final class Spans {
     Reply gather(Command.Gather gather) {
         Account part = book.find(gather.account());
         if (part != null && !part.isHome()) {
+            // A refusal may be proved from this part's sums, so they must hold nothing that has expired.
+            if (!holds.releaseExpired(part)) return Reply.LATER;
             part.receive(gather.home());
             part.counters = part.counters.give(part.rights().min(gather.wanted()).max(Exact.ZERO));
         }
@@ -90,7 +94,7 @@ final class Spans {
         admit(ask.aids());
         Need need = ask.need();
         Account home = book.find(need.account());
-        if (home == null) return Reply.LATER;
+        if (home == null || !holds.releaseExpired(home)) return Reply.LATER;
         Link link = receive(home, ask.shard(), need.counters());
         if (link == null || link.frozen() != null || link.counters().era() != need.counters().era()) return Reply.LATER;
         if (!need.forced()) postings.repay(home);
@@ -162,7 +166,9 @@ final class Spans {
         List<Reply.Shares.Share> shares = new ArrayList<>(ids.size());
         for (String id : ids) {
             Reply.Part part = part(id);
-            shares.add(new Reply.Shares.Share(part.sums().balance(), part.sums().held(), part.counters()));
+            Exact held = part.sums().held().signum() == 0 ? Exact.ZERO : holds.held(book.get(id));
+            if (held == null) return new Reply.Unswept(id);
+            shares.add(new Reply.Shares.Share(part.sums().balance(), held, part.counters()));
         }
         return new Reply.Shares(shares);
     }

@@ -18,7 +18,7 @@ public enum Table {
     PARKED(false),
     /** Slot and account id of each account that owes. */
     DEBTS(false),
-    /** Expiry time and position of each open hold. */
+    /** Expiry time and position of each open hold, and then the same by account. */
     DEADLINES(false),
     /** Matters for an operator by digest, and lists of the open and the closed ones by time. */
     EXCEPTIONS(false),

@@ -119,7 +119,7 @@ final class ClockJumpsTest extends LedgerScript {
     @Test
     void anotherShardsJumpDoesNotEvenDelayACapture() {
         Recorded hold = hold(600);
-        world.setDate(3, YEAR);
+        world.setDate(3, 6 * DAY);
         sweepAfter(0);
         applied(new Order.Capture(hold.id(), 100, 0, Metadata.NONE));
     }
@@ -146,12 +146,52 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
-    void downtimeStillExpiresAHold() {
-        hold(600);
+    void aRestartWithClocksTwoHoursAheadAgesNoHold() {
+        Order capture = new Order.Capture(hold(3600).id(), 100, 0, Metadata.NONE);
+        restartWithDates(DAY / 12);
+        assertThat(applied(order).time()).isGreaterThan(world.date(0) - 1_000_000);
+        assertThat(held()).isEqualTo(100);
+        restartWithDates(0);
+        applied(capture);
+    }
+
+    @Test
+    void afterDowntimeAHoldHasTheRestOfItsTimeButCannotBeCapturedLate() {
+        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
         world.pass(DAY);
-        IntStream.range(0, 4).forEach(world::restart);
-        sweepAfter(0);
+        restartWithDates(0);
+        assertThatThrownBy(() -> submit(key, capture)).isInstanceOf(Unavailable.class);
+        sweepAfter(600_000_000);
         assertThat(held()).isZero();
+        assertThat(reason(submit(key, capture))).isEqualTo(Refusal.Reason.HOLD_ENDED);
+    }
+
+    @Test
+    void aDateOverAWeekAheadIsIgnoredUntilAnOperatorMovesTheTime() {
+        sweepAfter(0);
+        long stopped = applied(order).time();
+        restartWithDates(8 * DAY);
+        assertThat(world.lagMicros(0)).isGreaterThan(7 * DAY);
+        assertThat(applied(new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE)).time())
+                .isBetween(stopped, stopped + 60_000_000);
+        hold(600);
+        world.await(gateway.advanceTime(world.date(0)));
+        sweepAfter(0);
+        assertThat(world.lagMicros(0)).isZero();
+        assertThat(applied(order).time()).isGreaterThan(stopped + 8 * DAY);
+        assertThat(held()).isEqualTo(100);
+    }
+
+    @Test
+    void aShardThatIsAddedLaterDoesNotDragTheTimeAhead() {
+        World grown = new World(1, LedgerRules.defaults(1), 1, 1);
+        Gateway caller = grown.newGateway();
+        long stopped = grown.await(caller.advanceTime(0));
+        grown.setDate(0, YEAR);
+        grown.setDate(1, YEAR);
+        grown.await(grown.newGateway().calls.write(1, new Command.Tick()));
+        grown.await(caller.moveSlots(0, SlotMap.SLOTS, 1));
+        assertThat(grown.await(caller.snapshot()).asOf()).isBetween(stopped, stopped + 60_000_000);
     }
 
     @Test
@@ -161,7 +201,7 @@ final class ClockJumpsTest extends LedgerScript {
         Order topUp = transfer("funding:USD", "fees:USD", 5);
         grown.await(caller.submit(key, topUp));
         grown.pass(20 * DAY);
-        grown.setDate(0, YEAR);
+        grown.setDate(0, 6 * DAY);
         grown.await(caller.moveSlots(0, SlotMap.SLOTS, 1));
         grown.pass(11 * DAY);
         assertThat(grown.await(caller.submit(key, topUp)).replayed()).isTrue();
@@ -183,7 +223,15 @@ final class ClockJumpsTest extends LedgerScript {
         world.setReachable(0, true);
     }
 
+    private void restartWithDates(long offset) {
+        IntStream.range(0, 4).forEach(shard -> world.setDate(shard, offset));
+        IntStream.range(0, 4).forEach(world::restart);
+        sweepAfter(0);
+    }
+
+    /** An operator believes the clocks, so that ledger time follows them however far they jump. */
     private void setDates(long offset) {
         IntStream.range(0, 4).forEach(shard -> world.setDate(shard, offset));
+        world.await(gateway.advanceTime(world.date(0)));
     }
 }

@@ -13,6 +13,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Tracked;
 
 /** The largest requests that the API allows must not make a reply that the network refuses, or a row without bound. */
 final class SizesTest extends LedgerScript {
@@ -49,6 +50,17 @@ final class SizesTest extends LedgerScript {
         }
         assertThat(holds.size()).isZero();
         assertThat(account(ann).held()).isZero();
+    }
+
+    @Test
+    void pagesOfLargeTransactionsEndEarlyAndSkipNothing() {
+        List<Recorded> paid = IntStream.range(0, 400)
+                .mapToObj(_ -> applied(new Order.Payment(ann, shop, 1, 0, USD, LARGEST))).toList();
+        assertThat(world.await(gateway.statement(shop, null, null, null, 1000)).orElseThrow().page().data())
+                .hasSizeBetween(1, 200);
+        assertThat(this.<Tracked>all(
+                cursor -> gateway.payments(shop, null, null, cursor, 1000).thenApply(Optional::orElseThrow)))
+                .map(Tracked::recorded).isEqualTo(paid);
     }
 
     @Test

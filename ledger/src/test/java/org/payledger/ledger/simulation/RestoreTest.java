@@ -52,7 +52,7 @@ final class RestoreTest {
     void resendingInOrderGivesTheSameBalances(boolean grown) {
         if (grown) {
             world.await(gateway.moveSlots(0, SlotMap.SLOTS, 3));
-            world.map = world.map.assign(0, SlotMap.SLOTS, 3);
+            world.adoptMove(0, SlotMap.SLOTS, 3);
             gateway = world.newGateway();
         }
         send(new Order.Refund(send(PAYMENT), "", 30, NONE));

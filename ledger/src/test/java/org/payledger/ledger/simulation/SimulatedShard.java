@@ -34,6 +34,8 @@ final class SimulatedShard {
     boolean reachable = true;
     /** How far the date is wrong on all of its replicas. */
     long jumpMicros;
+    /** The rules of the entries that it writes from now on. */
+    RuleVersion version = RuleVersion.LATEST;
 
     private final Function<Store, Shard> open;
     private final Scheduler scheduler;
@@ -45,6 +47,7 @@ final class SimulatedShard {
     private long leaders;
     /** For each entry of the log, how often the quorum had been forced. */
     private final List<Integer> forcedAt = new ArrayList<>();
+    private final List<RuleVersion> versionAt = new ArrayList<>();
     private int forcedQuorums;
 
     SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random, Runnable committed) {
@@ -75,6 +78,14 @@ final class SimulatedShard {
                         .toList());
     }
 
+    long date() {
+        return EPOCH_MICROS + scheduler.now() + skewMicros + jumpMicros;
+    }
+
+    long lagMicros() {
+        return shard.lagMicros();
+    }
+
     int entries() {
         return log.size();
     }
@@ -100,6 +111,7 @@ final class SimulatedShard {
     void goBackTo(int entries) {
         log.subList(entries, log.size()).clear();
         forcedAt.subList(entries, forcedAt.size()).clear();
+        versionAt.subList(entries, versionAt.size()).clear();
         store = follower();
         changeLeader(0);
     }
@@ -110,7 +122,7 @@ final class SimulatedShard {
         Shard follower = open.apply(copy);
         for (int i = 0; i < log.size(); i++) {
             LogEntry entry = log.get(i);
-            follower.begin(RuleVersion.LATEST, entry.clock, entry.stopwatch, forcedAt.get(i));
+            follower.begin(versionAt.get(i), entry.clock, entry.stopwatch, forcedAt.get(i));
             entry.finishOn(follower);
         }
         return copy;
@@ -119,12 +131,13 @@ final class SimulatedShard {
     private void commit() {
         List<Pending> batch = pending;
         pending = new ArrayList<>();
-        LogEntry entry = new LogEntry(EPOCH_MICROS + scheduler.now() + skewMicros + jumpMicros,
+        LogEntry entry = new LogEntry(date(),
                 new Stopwatch(leaders, scheduler.now()),
                 batch.stream().map(Pending::frame).toList());
         log.add(entry);
         forcedAt.add(forcedQuorums);
-        shard.begin(RuleVersion.LATEST, entry.clock, entry.stopwatch, forcedQuorums);
+        versionAt.add(version);
+        shard.begin(version, entry.clock, entry.stopwatch, forcedQuorums);
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
         shard.end();
         committed.run();

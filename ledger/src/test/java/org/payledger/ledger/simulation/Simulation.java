@@ -150,15 +150,19 @@ final class Simulation {
         }
     }
 
-    /** One shard's clocks or all of them go up to a year wrong, either way, and may come back. No key may expire. */
+    /** One shard's clocks or all of them go up to a year wrong, either way, and may come back. Where ledger time would not follow, an operator may wrongly make it. No key may expire. */
     private void jumpDates(long duration) {
         long year = 365 * 86_400 * SECOND;
         for (int i = dates.nextInt(1, 4); i > 0; i--) {
-            long offset = dates.nextInt(4) == 0 ? 0 : dates.nextLong(-year / 4, year);
+            long offset = dates.nextInt(4) == 0 ? 0 : dates.nextLong(-year / 4, year) / (dates.nextBoolean() ? 1 : 60);
+            boolean advanced = dates.nextBoolean();
             List<SimulatedShard> shards = dates.nextBoolean()
                     ? world.shards
                     : List.of(world.shards.get(dates.nextInt(world.shards.size())));
-            world.scheduler.after(dates.nextLong(duration), () -> shards.forEach(shard -> shard.jumpMicros = offset));
+            world.scheduler.after(dates.nextLong(duration), () -> {
+                shards.forEach(shard -> shard.jumpMicros = offset);
+                if (advanced) clients.anyNode().gateway.advanceTime(shards.getFirst().date());
+            });
         }
     }
 
@@ -167,7 +171,7 @@ final class Simulation {
         int from = random.nextInt(SlotMap.SLOTS);
         int to = random.nextInt(from + 1, SlotMap.SLOTS + 1);
         clients.call(gateway -> gateway.moveSlots(from, to, target), _ -> {
-            world.map = world.map.assign(from, to, target);
+            world.adoptMove(from, to, target);
             clients.anyNode().knownMap = world.map;
         });
     }

@@ -4,17 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.Store;
 
 /** A ledger's shards, and the network between them and any number of gateways. */
 public final class World {
@@ -127,6 +134,41 @@ public final class World {
     /** Sets the date on all of a shard's replicas, this far from the truth. */
     public void setDate(int shard, long offsetMicros) {
         shards.get(shard).jumpMicros = offsetMicros;
+    }
+
+    public long date(int shard) {
+        return shards.get(shard).date();
+    }
+
+    public long lagMicros(int shard) {
+        return shards.get(shard).lagMicros();
+    }
+
+    /** From now on, every shard writes its entries as the release with these rules did. */
+    public void follow(RuleVersion version) {
+        shards.forEach(shard -> shard.version = version);
+    }
+
+    public SlotMap map() {
+        return map;
+    }
+
+    /** Tells later gateways of a move. */
+    public void adoptMove(int from, int to, int target) {
+        map = map.assign(from, to, target);
+    }
+
+    public Store store(int shard) {
+        return shards.get(shard).store;
+    }
+
+    /** A measure of the most work that a log entry has done. */
+    public long mostRecordsOfOneTime(int shard) {
+        Store store = store(shard);
+        return Collections.max(LongStream.rangeClosed(1, store.lastPosition())
+                .mapToObj(position -> Transaction.CODEC.decode(store.read(position)))
+                .filter(record -> !(record.cause() instanceof Cause.Hold))
+                .collect(Collectors.groupingBy(Transaction::time, Collectors.counting())).values());
     }
 
     public void restart(int shard) {

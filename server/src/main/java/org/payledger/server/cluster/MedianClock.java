@@ -24,17 +24,30 @@ public final class MedianClock {
     private final int self;
     private final LongSupplier wallMicros;
     private final LongSupplier nanos;
+    private final SteadyClock steady;
     private final Map<Integer, Reading> readings = new ConcurrentHashMap<>();
 
     public MedianClock(int self, LongSupplier wallMicros, LongSupplier nanos) {
         this.self = self;
         this.wallMicros = wallMicros;
         this.nanos = nanos;
+        steady = new SteadyClock(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
     }
 
-    /** This node's own clock. */
-    public long ownMicros() {
+    /** This node's own clock, less any jump ahead that is still in doubt. */
+    public synchronized long ownMicros() {
+        return steady.read(wallMicros.getAsLong(), nanos.getAsLong() / 1000);
+    }
+
+    /** This node's clock as it is set. */
+    public long dateMicros() {
         return wallMicros.getAsLong();
+    }
+
+    /** How far this node's clock has jumped, while that is in doubt; otherwise 0. */
+    public synchronized long jumpMicros() {
+        ownMicros();
+        return steady.jumpMicros();
     }
 
     /**

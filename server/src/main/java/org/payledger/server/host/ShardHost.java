@@ -53,6 +53,7 @@ public final class ShardHost {
     private final List<CompletableFuture<Boolean>> awaitingLeadership = new ArrayList<>();
     private final Replica<List<Caller>> replica;
     private final AtomicInteger waitingReadBytes = new AtomicInteger();
+    private volatile long lagMicros;
 
     ShardHost(int number, Loop loop, ShardState state, Clock clock, DistributionSummary entryBytes,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
@@ -61,7 +62,7 @@ public final class ShardHost {
         this.state = state;
         this.clock = clock;
         this.entryBytes = entryBytes;
-        timekeeper = new Timekeeper(loop::nanoTime, () -> loop.random().nextLong());
+        timekeeper = new Timekeeper(() -> loop.random().nextLong());
         proposals = new Proposals(this::propose, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
         replica = opener.apply(new Machine());
     }
@@ -139,6 +140,11 @@ public final class ShardHost {
         return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0));
     }
 
+    /** See {@link Shard#lagMicros}. */
+    public long lagMicros() {
+        return lagMicros;
+    }
+
     int waitingBytes() {
         return proposals.waitingBytes() + waitingReadBytes.get();
     }
@@ -175,7 +181,7 @@ public final class ShardHost {
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         if (now.isEmpty()) return false;
-        byte[] entry = new Batch(RuleVersion.LATEST, now.getAsLong(), timekeeper.read(),
+        byte[] entry = new Batch(RuleVersion.LATEST, now.getAsLong(), timekeeper.read(loop.nanoTime() / 1000),
                 replica.status().forcedQuorums(), frames).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);
@@ -202,12 +208,15 @@ public final class ShardHost {
             try {
                 Shard shard = state.get().shard();
                 Batch batch = Batch.decode(entry);
+                if (callers == null && batch.stopwatch() != null)
+                    timekeeper.follow(batch.stopwatch(), loop.nanoTime() / 1000);
                 batch.beginOn(shard);
                 for (Frame frame : batch.frames()) {
                     byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());
                     if (callers != null) callers.get(answered++).reply(reply);
                 }
                 shard.end();
+                lagMicros = shard.lagMicros();
             } finally {
                 while (callers != null && answered < callers.size())
                     callers.get(answered++).refuse(Refusal.NOT_LEADER);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
@@ -33,6 +34,7 @@ import org.payledger.net.NettyLoops;
 import org.payledger.net.NettySockets;
 import org.payledger.runtime.Loop;
 import org.payledger.server.api.ApiServer;
+import org.payledger.server.api.TimeRoutes;
 import org.payledger.server.api.Traffic;
 import org.payledger.server.audit.Auditor;
 import org.payledger.server.backup.CutRoutes;
@@ -40,6 +42,7 @@ import org.payledger.server.backup.Cuts;
 import org.payledger.server.cluster.Caretaker;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClockAlarms;
 import org.payledger.server.cluster.ClusterApi;
 import org.payledger.server.cluster.FirstShardTrouble;
 import org.payledger.server.cluster.Gossip;
@@ -83,6 +86,7 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final Maps maps;
     private final MedianClock clock;
+    private final ClockAlarms clockAlarms;
     private final Hosts hosts;
     private final Routing routing;
     private final Gossip gossip;
@@ -128,6 +132,9 @@ public final class Node implements AutoCloseable {
         var background = new BackgroundGateway(gatewayOn(first), first);
         routing.serveSweeps(background);
         gossip = new Gossip(network, maps, clock);
+        clockAlarms = new ClockAlarms(clock::jumpMicros,
+                () -> hosts.all().stream().mapToLong(ShardHost::lagMicros).max().orElse(0));
+        clockAlarms.addTo(registry);
         var cluster = new Steward.Context(config.node(), maps, new MapRegister(background, maps), gossip,
                 tuning.rebuildAfter());
         caretaker = keep(new Caretaker(cluster, directory, hosts));
@@ -141,6 +148,7 @@ public final class Node implements AutoCloseable {
         var census = new Census(network, this::report);
         var routes = new Routes();
         new ClusterApi(cluster, census, background).addTo(routes);
+        TimeRoutes.addTo(routes, clock::dateMicros);
         auditor.addTo(routes);
         var cuts = new Cuts(directory.cuts());
         keep(new Chore("delete finished backups' links", Duration.ofSeconds(1), cuts::sweep));
@@ -226,10 +234,11 @@ public final class Node implements AutoCloseable {
         }).toList();
         ApiServer listening = api;
         var traffic = listening == null ? new Traffic.Recent(0, 0, 0) : listening.traffic();
-        return new NodeReport(config.node(), VERSION, isHealthy() && caretaker.isCaughtUp(), clock.ownMicros(),
+        return new NodeReport(config.node(), VERSION, isHealthy() && caretaker.isCaughtUp(), clock.dateMicros(),
                 Math.round(traffic.paymentsPerSecond()),
                 Math.round(traffic.p50Millis() * 1000), Math.round(traffic.p99Millis() * 1000), replicas,
-                auditor.status(), processors.problems());
+                auditor.status(),
+                Stream.concat(processors.problems().stream(), clockAlarms.problems().stream()).toList());
     }
 
     private Gateway gatewayOn(Loop loop) {

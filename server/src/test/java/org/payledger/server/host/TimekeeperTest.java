@@ -10,12 +10,16 @@ import org.payledger.ledger.shard.Stopwatch;
 class TimekeeperTest {
     @Test
     void vouchesOnlyForShortSteps() {
-        AtomicLong nanos = new AtomicLong(-5_000);
-        Timekeeper keeper = new Timekeeper(nanos::get, new AtomicLong()::incrementAndGet);
-        Stopwatch first = keeper.read();
-        nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
-        assertThat(keeper.read()).isEqualTo(new Stopwatch(first.run(), first.micros() + 2_000_000));
-        nanos.addAndGet(TimeUnit.DAYS.toNanos(365));
-        assertThat(keeper.read().run()).isNotEqualTo(first.run());
+        Timekeeper keeper = new Timekeeper(new AtomicLong(7)::getAndIncrement);
+        keeper.read(-5);
+        assertThat(keeper.read(2_000_000 - 5)).isEqualTo(new Stopwatch(7, 2_000_000));
+        assertThat(keeper.read(TimeUnit.DAYS.toMicros(365)).run()).isNotEqualTo(7);
+    }
+
+    @Test
+    void aNewLeaderCarriesOnFromTheLastEntryThatItApplied() {
+        Timekeeper keeper = new Timekeeper(() -> 7);
+        keeper.follow(new Stopwatch(3, 900), 5_000);
+        assertThat(keeper.read(6_000)).isEqualTo(new Stopwatch(3, 1_900));
     }
 }

@@ -1,0 +1,96 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.RuleVersion;
+
+/** More holds expire together than the sweep can release, and no janitor runs. */
+final class ExpiredHoldsTest extends LedgerScript {
+    private static final int CROWD = 12_000;
+
+    private final String crowd = create(on(0, "crowd"), AccountKind.CUSTOMER, USD, CROWD, 0);
+    private final String ann = customer(0, 100);
+    private final String shop = merchant(2);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"V0_3", "V0_4"})
+    void anotherCustomersHoldHoldsNothing(RuleVersion placedUnder) {
+        world.follow(placedUnder);
+        holdAll();
+        Recorded hold = applied(hold(ann, 100));
+        world.follow(RuleVersion.LATEST);
+        expire();
+        assertThat(account(ann).held()).isZero();
+        assertThat(world.await(gateway.find(hold.id())).orElseThrow().sequel()).isEqualTo(new Sequel.Released(true));
+        assertThat(reason(submit(payment(ann, shop, 101, 0)))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        applied(payment(ann, shop, 100, 0));
+    }
+
+    @Test
+    void oneAccountsHoldsAreReleasedOverSeveralEntries() {
+        holdAll();
+        expire();
+        applied(payment(crowd, shop, CROWD, 0));
+        assertThat(world.mostRecordsOfOneTime(0)).isLessThanOrEqualTo(5001);
+    }
+
+    @Test
+    void aReadLeavesOutAnyNumberOfThem() {
+        holdAll();
+        expire();
+        assertThat(account(crowd).held()).isZero();
+    }
+
+    @Test
+    void aHoldOnAFormerHomeIsNeitherReadNorUsedToProveARefusal() {
+        holdAll();
+        applied(hold(ann, 100));
+        world.await(gateway.moveSlots(0, SlotMap.SLOTS / 4, 1));
+        world.adoptMove(0, SlotMap.SLOTS / 4, 1);
+        Gateway informed = world.newGateway();
+        expire();
+        assertThat(account(ann).held()).isZero();
+        value(world.await(informed.submit("all", payment(crowd, shop, CROWD, 0))));
+    }
+
+    @Test
+    void aFactBorrowsNothingThatAnExpiredHoldCanGive() {
+        Recorded paid = applied(payment(ann, shop, 100, 0));
+        notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 100);
+        applied(hold(ann, 100));
+        world.pass(61_000_000);
+        notify(paid, Fact.Type.REFUND_FAILED, "r", 100);
+        assertThat(account(ann).owed()).isZero();
+    }
+
+    private void holdAll() {
+        List<Integer> all = IntStream.range(0, CROWD).boxed().toList();
+        applied(payment(crowd, shop, 1, 0));
+        applied(transfer(shop, crowd, 1));
+        world.await(Futures.all(all, i -> gateway.submit("{" + crowd + "}" + i, hold(crowd, 1))));
+        assertThat(world.await(gateway.home(crowd)).orElseThrow().sums().held().longValueExact()).isEqualTo(CROWD);
+    }
+
+    private void expire() {
+        world.pass(61_000_000);
+        world.await(gateway.calls.write(0, new Command.Tick()));
+    }
+
+    private Order hold(String customer, long amount) {
+        return new Order.Hold(customer, shop, amount, USD, 60, Metadata.NONE);
+    }
+}
