@@ -3,7 +3,6 @@ package org.payledger.consensus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,18 +43,12 @@ public interface Consensus {
 
     /**
      * Orders a node's replica to go on as the only member of its group, because a majority is gone for good. Whatever
-     * was acknowledged but never reached this replica is lost. The replica looks at the order once, within a second or
-     * when it next starts. It declines if that is over {@link #ORDER_LIFE} later, or it finds that the group has a
-     * leader, or a peer has a better claim.
-     *
-     * @param nowMicros this machine's clock
+     * was acknowledged but never reached this replica is lost. Only a replica that is running takes the order,
+     * within a second. It declines if it restarts or is paused first, the group has a leader, or a peer has a better claim.
      */
-    static void forceQuorum(Path directory, int group, long nowMicros) throws IOException {
-        new ReplicaDirectory(directory, group).giveOrder(nowMicros);
+    static void forceQuorum(Path directory, int group) throws IOException {
+        new ReplicaDirectory(directory, group).giveOrder();
     }
-
-    /** How long an order to force a quorum holds. */
-    Duration ORDER_LIFE = Duration.ofMinutes(2);
 
     /**
      * Starts this node's replica of a group. With nothing on disk the replica never founds the group: it waits for a

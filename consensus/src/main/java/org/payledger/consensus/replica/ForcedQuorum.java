@@ -3,9 +3,9 @@ package org.payledger.consensus.replica;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.Consensus;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.log.Witness;
 import org.payledger.ledger.codec.Decoder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +21,12 @@ final class ForcedQuorum {
     private static final int NOTICE_TIMEOUTS = 15;
     private static final int AGREEMENT_TIMEOUTS = 50;
 
+    private static final long LIFE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
     private final Site site;
     private boolean ordered;
     private boolean decided;
-    private long givenAtMicros;
+    private long orderedAt;
     private long noticeEndsAt;
     private long boundUntil;
     private long askedAt;
@@ -38,12 +40,14 @@ final class ForcedQuorum {
         return decided;
     }
 
-    void order(long givenAt, long now) {
+    /** Takes an order that was given at some time within the last {@code ageMicros}. */
+    void order(long ageMicros, long now) {
         if (ordered) return;
         ordered = true;
-        givenAtMicros = givenAt;
+        orderedAt = now;
         noticeEndsAt = now + NOTICE_TIMEOUTS * site.timing().timeout();
         if (now < boundUntil) decline("a peer has the same order, and a better claim");
+        if (ageMicros > Witness.MAX_AGE_MICROS) decline("it may have been given before a pause");
     }
 
     /** Forgets the order. It bound only the state in which the replica found it. */
@@ -61,8 +65,8 @@ final class ForcedQuorum {
     boolean tend(Run<?> run, long now) {
         if (!ordered) return false;
         List<Integer> peers = site.peersWith(run.raft.log().members().all());
-        if (isStale()) {
-            decline("the order is over " + Consensus.ORDER_LIFE.toMinutes() + " minutes old");
+        if (now - orderedAt > LIFE_NANOS) {
+            decline("a peer is still opening its files");
         } else if (run.raft.leader() != Raft.NOBODY) {
             decline("node " + run.raft.leader() + " leads it");
         } else if (now >= noticeEndsAt || peers.isEmpty()) {
@@ -89,10 +93,6 @@ final class ForcedQuorum {
         decline("node " + peer + " has the same order, and a better claim");
         boundUntil = now + AGREEMENT_TIMEOUTS * site.timing().timeout();
         return Request.Answer.AGREED;
-    }
-
-    private boolean isStale() {
-        return Math.abs(site.loop().wallMicros() - givenAtMicros) > TimeUnit.MICROSECONDS.convert(Consensus.ORDER_LIFE);
     }
 
     private void hear(int peer, Request.Answer answer, long askedThen) {

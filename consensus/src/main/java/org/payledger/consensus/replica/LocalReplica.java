@@ -3,14 +3,13 @@ package org.payledger.consensus.replica;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
-import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
@@ -55,6 +54,8 @@ final class LocalReplica<A> implements Replica<A> {
     private volatile boolean closed;
     private boolean choresRunning;
     private long choresAt;
+    /** When it last found no order waiting. */
+    private long lookedAtMicros;
     private long pauseNanos;
     private long haltedAt;
 
@@ -232,8 +233,8 @@ final class LocalReplica<A> implements Replica<A> {
             Run<A> begun = new Run<>(site, started, clock, opened.files(), sure, machine, board::show);
             run = begun;
             lineage = begun.lineage;
+            lookedAtMicros = clock.wallMicros();
             order.done();
-            opened.order().ifPresent(givenAt -> order.order(givenAt, now));
             tendRun(begun, now);
         });
     }
@@ -324,7 +325,7 @@ final class LocalReplica<A> implements Replica<A> {
 
     /** Keeps the witness young, and looks for what an operator may have left or taken away. */
     private void doChores(long now) {
-        record Found(OptionalLong order, Optional<Path> setAside) {}
+        record Found(boolean order, Optional<Path> setAside) {}
         choresRunning = true;
         choresAt = now + CHORE_NANOS;
         long wallMicros = clock.wallMicros();
@@ -332,13 +333,15 @@ final class LocalReplica<A> implements Replica<A> {
         loop.offload(Loop.Workers.URGENT, () -> {
             if (!closed) site.witness().refresh(wallMicros);
             ReplicaDirectory directory = site.directory();
-            return new Found(running == null ? OptionalLong.empty() : directory.takeOrder(),
+            return new Found(running != null && directory.takeOrder(),
                     directory.setAsideWithLoss());
         }).whenComplete((found, _) -> {
             choresRunning = false;
             if (found == null) return;
             board.noteSetAside(found.setAside.orElse(null));
-            if (running == run) found.order.ifPresent(givenAt -> order.order(givenAt, clock.advance()));
+            long then = clock.advance();
+            if (found.order && running == run) order.order(clock.wallMicros() - lookedAtMicros, then);
+            lookedAtMicros = wallMicros;
         });
     }
 
@@ -346,6 +349,7 @@ final class LocalReplica<A> implements Replica<A> {
         LOG.warn("The clock has leapt ahead, so group {} takes this machine to have been paused or restored",
                 site.group());
         site.witness().revoke();
+        if (!order.isDecided()) order.decline("its machine has been paused or restored");
         if (run != null) run.raft.doubt();
     }
 

@@ -2,7 +2,6 @@ package org.payledger.consensus.replica;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.OptionalLong;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Lineage;
@@ -32,8 +31,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         record SetAside(Lineage lineage, boolean withLoss) implements Plan {}
     }
 
-    /** Files whose checkpoint the state machine has loaded, and the operator's order if one was waiting. */
-    record Opened(ReplicaFiles files, boolean sure, OptionalLong order) {}
+    /** Files whose checkpoint the state machine has loaded. */
+    record Opened(ReplicaFiles files, boolean sure) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Opening.class);
 
@@ -68,7 +67,11 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 sure = false;
             }
             restore(machine, checkpoint);
-            return new Opened(files, sure, directory.takeOrder());
+            if (directory.takeOrder()) {
+                // Its peers may have gone on since then, and be down now.
+                LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
+            }
+            return new Opened(files, sure);
         } catch (IOException | RuntimeException e) {
             files.close();
             throw e;

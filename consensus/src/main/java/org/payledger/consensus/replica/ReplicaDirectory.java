@@ -1,7 +1,6 @@
 package org.payledger.consensus.replica;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -11,7 +10,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.checkpoint.Checkpoints;
@@ -23,14 +21,10 @@ import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Change;
 import org.payledger.consensus.log.Log;
-import org.payledger.storage.DamagedStore;
-import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
-import org.payledger.storage.files.SealedFile;
 
 /** The directory of one replica. The replica exists exactly when its log does, so the log is made last. It blocks. */
 public final class ReplicaDirectory {
-    private static final SealedFile ORDER = new SealedFile(0x504c4651, 1);
     private static final String WITH_LOSS = "-lost-";
 
     private final int group;
@@ -69,23 +63,17 @@ public final class ReplicaDirectory {
     }
 
     /** Leaves the operator's order where the replica looks for it. */
-    public void giveOrder(long nowMicros) throws IOException {
+    public void giveOrder() throws IOException {
         if (!hasLog()) throw new NoSuchFileException(log().toString(), null, "no replica of group " + group + " here");
-        ORDER.write(order(), ByteBuffer.allocate(Long.BYTES).putLong(nowMicros).array());
+        Disk.replace(order(), new byte[0]);
     }
 
-    /** Removes the order, so that it is looked at only once. Returns when it was given, or 0 if that is not known. */
-    OptionalLong takeOrder() throws IOException {
-        if (!Files.exists(order())) return OptionalLong.empty();
-        long givenAtMicros;
-        try {
-            givenAtMicros = ByteBuffer.wrap(ORDER.read(order())).getLong();
-        } catch (DamagedStore | UnknownFormat _) {
-            givenAtMicros = 0;
-        }
+    /** Says whether there is an order, and removes it, so that it is looked at only once. */
+    boolean takeOrder() throws IOException {
+        if (!Files.exists(order())) return false;
         Files.delete(order());
         Disk.sync(root);
-        return OptionalLong.of(givenAtMicros);
+        return true;
     }
 
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */

@@ -215,6 +215,22 @@ class QuorumRulesTest {
     }
 
     @Test
+    void anEntryOfAnEarlierTermIsNotCommittedByCounting() {
+        Bench group = ledBy(3, A, B, C);
+        long commit = group.raft(A).log.commit();
+        group.propose(A);
+        group.settle(letter -> letter.from() == A, A, B);
+        group.start(A, group.disk(A), true);
+        assertThat(group.elect(A, B)).isTrue();
+        group.take(letter -> letter.to() == B).forEach(group::deliver);
+        group.tick(B, 1);
+        List<Bench.Letter> acks = group.take(letter -> letter.from() == B);
+        assertThat(acks).anyMatch(it -> it.message() instanceof Message.Ack ack && ack.match() == commit + 1);
+        acks.forEach(group::deliver);
+        assertThat(group.raft(A).log.commit()).isEqualTo(commit);
+    }
+
+    @Test
     void fourVotersNeedThree() {
         Bench group = ledBy(4, A, B, C);
         long commit = group.raft(A).log.commit();

@@ -88,8 +88,9 @@ class ComingBackTest {
         group.runFor(30_000);
         assertThat(group.status(2).phase()).isEqualTo(Phase.HALTED);
         group.kill(0, 1, 2);
-        group.order(2);
         group.start(2);
+        group.runFor(100);
+        group.order(2);
         group.write(1);
         assertThat(group.node(2).diary().lines()).hasSize(34);
     }
@@ -119,6 +120,45 @@ class ComingBackTest {
         group.start(2);
         group.write(1);
         group.awaitAgreement();
+    }
+
+    @Test
+    void anUnsureReplicaThatWritesItsLogGetsNoWitness() {
+        List<Integer> followers = group.followers();
+        int rebooted = followers.getFirst();
+        group.losePower(rebooted, followers.getLast());
+        group.start(rebooted);
+        long before = Objects.requireNonNull(group.raft(group.leader())).log().last().index();
+        group.await("a write", () -> group.raft(rebooted) instanceof Raft raft && raft.log().synced() > before);
+        group.kill(rebooted);
+        group.start(rebooted);
+        group.runFor(2_500);
+        group.assertNoLeader();
+    }
+
+    @Test
+    void aCopiedCheckpointSurvivesAKillAtAnyPointAndALaterPowerLoss() {
+        for (int seed = 0; seed < 200; seed++) {
+            Group small = new Group(seed, 3);
+            small.startAll();
+            small.awaitAgreement();
+            small.kill(2);
+            small.runFor(1_500);
+            for (int round = 0; round < 2; round++) {
+                small.write(3);
+                small.await(small.replica(small.leader()).checkpoint());
+            }
+            small.runFor(100);
+            small.start(2);
+            small.machine(2).crashAfter(seed % 40, false);
+            small.runFor(500);
+            small.kill(2);
+            small.start(2);
+            small.await("it to run", () -> small.raft(2) != null);
+            small.losePower(2);
+            small.start(2);
+            small.awaitAgreement();
+        }
     }
 
     @Test

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.consensus.Consensus;
 import org.payledger.storage.files.Disk;
 
 /** An operator's order to go on with one replica. */
@@ -58,20 +57,34 @@ class ForcedQuorumTest {
     }
 
     @Test
-    void anOrderThatWasLeftOnAStoppedNodeLapses() {
+    void anOrderThatWasLeftOnAStoppedNodeIsVoid() {
         Group group = Group.started(3);
         group.kill(0, 1, 2);
         group.order(0);
         group.start(1);
         group.start(2);
         group.write(30);
-        group.runFor(Consensus.ORDER_LIFE.toMillis());
         group.kill(1, 2);
         group.start(0);
         group.assertNoLeader();
         group.startAll();
         group.awaitAgreement();
         assertThat(group.node(0).diary().lines()).hasSize(33);
+    }
+
+    @Test
+    void anOrderThatWasLeftOnAPausedNodeIsVoid() {
+        Group group = Group.started(3);
+        group.await(group.replica(group.leader()).transferLeadership(1));
+        group.awaitAgreement();
+        group.node(0).process().pause();
+        group.order(0);
+        group.runFor(6_000);
+        group.write(30);
+        group.kill(1, 2);
+        group.node(0).process().resume();
+        group.runFor(2_000);
+        group.assertNoLeader();
     }
 
     @Test
@@ -93,8 +106,8 @@ class ForcedQuorumTest {
         group.write(3);
         group.awaitAgreement();
         group.kill(2, 3, 4);
-        group.start(0);
         group.lost = _ -> true;
+        group.start(0);
         group.runFor(2_000);
         group.order(0);
         group.assertNoLeader();

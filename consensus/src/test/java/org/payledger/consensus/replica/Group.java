@@ -147,7 +147,7 @@ final class Group {
     }
 
     void order(int node) {
-        io(() -> Consensus.forceQuorum(data(node), NUMBER, machine(node).wallMicros()));
+        io(() -> Consensus.forceQuorum(data(node), NUMBER));
     }
 
     Node node(int node) {

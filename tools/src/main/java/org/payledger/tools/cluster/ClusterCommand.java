@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
@@ -18,7 +17,9 @@ import org.payledger.server.cluster.Member;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.node.PidFile;
 import org.payledger.tools.cli.ClusterOptions;
+import org.payledger.server.node.PidFile;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,7 +82,7 @@ public final class ClusterCommand {
 
     @Command(name = "force-quorum", description = {
             "Make one replica its shard's only member, when the others are gone for good.",
-            "Run it on the replica's machine. Payments that only the lost replicas held are lost."})
+            "Run it on the replica's machine, while its node runs. Payments that only the lost replicas held are lost."})
     void forceQuorum(
             @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory.") Path dir,
             @Option(names = "--accept-data-loss", required = true, description = "Says that the other replicas will never run again.") boolean accepted,
@@ -91,13 +92,15 @@ public final class ClusterCommand {
         int node = directory.readConfig().node();
         List<Integer> held = Maps.load(directory).current().shardsOn(node);
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
+        if (PidFile.holder(directory).isEmpty()) {
+            throw new CommandFailure("node " + node + " is not running. Start it and every other survivor first, so that"
+                    + " it can check that the shards have no leader and that no peer has more of their logs");
+        }
         for (int shard : shards)
-            Consensus.forceQuorum(directory.consensus(), shard,
-                    TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+            Consensus.forceQuorum(directory.consensus(), shard);
         say("Ordered node " + node + " to decide alone for the shards " + shards
                 + ". It declines if one has a leader, or a peer has more of its log or the same order.");
-        say("The order lapses unless the node runs within " + Consensus.ORDER_LIFE.toMinutes() + " minutes.");
-        say("Check its log and `payledger status`. Then replace the lost nodes, to restore their copies.");
+        say("In a few seconds, check its log and `payledger status`. Then replace the lost nodes, to restore their copies.");
     }
 
     private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)
