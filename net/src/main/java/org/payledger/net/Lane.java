@@ -4,8 +4,6 @@ package org.payledger.net;
 public enum Lane {
     /** Straight to the node, in the packets that carry everything else for it. */
     CONTROL,
-    /** The same. */
-    DATA,
     /** Straight to the node, on a connection of its own, so that it delays nothing else. Any large call goes this way. */
     BULK,
     /**

@@ -57,7 +57,7 @@ public interface Network {
 
     /** Sends a message that has no reply. It may be lost, repeated or overtaken. */
     default void send(int node, Service service, byte[] message) {
-        call(node, service, Lane.DATA, message, 1_000);
+        call(node, service, Lane.CONTROL, message, 1_000);
     }
 
     /** Whether the calling loop's latest attempt to connect to a node failed, as it does moments after a kill. */

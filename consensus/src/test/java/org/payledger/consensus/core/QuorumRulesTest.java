@@ -85,6 +85,18 @@ class QuorumRulesTest {
     }
 
     @Test
+    void aLateAnswerFromWhenAReplicaWasSureDoesNotVouchForItsLaterOnes() {
+        Bench group = ledBy(3, A, B, C);
+        var late = new Message.Ack(group.raft(A).term(), 1, group.raft(C).voice(), 1);
+        long commit = group.raft(A).log.commit();
+        group.start(C, group.founded, false);
+        group.propose(A);
+        group.talk(A, C);
+        group.deliver(new Bench.Letter(C, A, late));
+        assertThat(group.raft(A).log.commit()).isEqualTo(commit);
+    }
+
+    @Test
     void anOldCommittedEntryMakesNobodySure() {
         Bench group = ledBy(3, A, B, C);
         group.start(C, group.disk(C), false);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -129,7 +130,10 @@ class ComingBackTest {
         group.losePower(rebooted, followers.getLast());
         group.start(rebooted);
         long before = Objects.requireNonNull(group.raft(group.leader())).log().last().index();
-        group.await("a write", () -> group.raft(rebooted) instanceof Raft raft && raft.log().synced() > before);
+        group.await("a write", () -> {
+            Raft raft = group.raft(rebooted);
+            return raft != null && raft.log().synced() > before;
+        });
         group.kill(rebooted);
         group.start(rebooted);
         group.runFor(2_500);
@@ -306,9 +310,13 @@ class ComingBackTest {
         group.await("a restart", () -> diary.restores == 2);
         group.awaitAgreement();
         diary.gate = null;
+        diary.afterWriting = () -> {
+            first.complete(null);
+            var later = new CompletableFuture<Void>();
+            group.node(node).loop().schedule(TimeUnit.MILLISECONDS.toNanos(200), () -> later.complete(null));
+            return later;
+        };
         group.await(group.replica(node).checkpoint());
-        first.complete(null);
-        group.runFor(200);
         group.kill(node);
         group.start(node);
         group.awaitAgreement();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
@@ -35,6 +36,8 @@ final class Diary implements StateMachine<Diary.Receipt> {
     /** While it is set, checkpoints wait for it before they write. */
     @Nullable
     CompletableFuture<Void> gate;
+    /** What a checkpoint waits for after it has written. */
+    Supplier<CompletableFuture<?>> afterWriting = () -> CompletableFuture.completedFuture(null);
     Runnable wake = () -> {};
     int restores;
 
@@ -106,7 +109,7 @@ final class Diary implements StateMachine<Diary.Receipt> {
             }
             write(directory.resolve("index"), List.of(Long.toString(index)));
             return true;
-        }));
+        })).thenCompose(_ -> afterWriting.get());
     }
 
     @Override

@@ -133,6 +133,19 @@ class ForcedQuorumTest {
     }
 
     @Test
+    void aSurvivorThatHasAgreedToAClaimMakesNoneOfItsOwnThoughItIsThenCutOff() {
+        Group group = Group.started(5);
+        group.kill(2, 3, 4);
+        group.runFor(2_000);
+        group.order(1);
+        group.runFor(1_000);
+        group.simulation.network().cut(0, 1);
+        group.order(0);
+        group.runFor(20_000);
+        assertThat(group.leaders()).containsExactly(1);
+    }
+
+    @Test
     void ofTwoQuorumsThatWereForcedApartOneGivesWayWhenTheyMeet() throws IOException {
         Group group = Group.started(5);
         group.kill(2, 3, 4);

@@ -19,7 +19,6 @@ import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.node.PidFile;
 import org.payledger.tools.cli.ClusterOptions;
-import org.payledger.server.node.PidFile;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,8 +92,9 @@ public final class ClusterCommand {
         List<Integer> held = Maps.load(directory).current().shardsOn(node);
         if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
         if (PidFile.holder(directory).isEmpty()) {
-            throw new CommandFailure("node " + node + " is not running. Start it and every other survivor first, so that"
-                    + " it can check that the shards have no leader and that no peer has more of their logs");
+            throw new CommandFailure(
+                    "node " + node + " is not running. Start it and every other survivor first, so that"
+                            + " it can check that the shards have no leader and that no peer has more of their logs");
         }
         for (int shard : shards)
             Consensus.forceQuorum(directory.consensus(), shard);

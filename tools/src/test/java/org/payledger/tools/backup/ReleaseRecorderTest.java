@@ -70,9 +70,13 @@ class ReleaseRecorderTest {
             nodes.started().forEach(nodes::stop);
             Disk.deleteTree(nodes.directory(1).data());
             Disk.deleteTree(nodes.directory(2).data());
+            for (int node : nodes.nodes())
+                nodes.start(node);
+            while (Files.readAllLines(nodes.log(0)).stream().filter(line -> line.contains("listens on")).count() < 2)
+                Thread.sleep(100);
             assertThat(TestCluster.command("cluster", "force-quorum", "--dir", nodes.directory(0).root().toString(),
                     "--accept-data-loss", "0", "1").status()).isZero();
-            nodes.startAll();
+            nodes.awaitReady();
             awaitWhole(cluster);
             perform(ledger, "forced-");
             cluster.run("cluster", "shards", "3");
