@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.MalformedException;
@@ -48,6 +49,8 @@ final class Sequels {
             case Cause.Refund refund -> expect(view, recorded, refund.payment(), "refunded", sequel -> sequel != null);
             case Cause.Notification notification when isSampled(view) -> expect(view, recorded, notification.payment(),
                     "notified", sequel -> sequel != null);
+            case Cause.Reported reported when isSampled(view) -> expect(view, recorded, reported.payment(), "notified",
+                    sequel -> sequel != null);
             case Cause.Payment payment -> {
                 if (payment.hold() != null) {
                     expect(view, recorded, payment.hold(), "captured",
@@ -79,9 +82,10 @@ final class Sequels {
         if (!borneOut) report(view, position, "has a stored state that the journal does not bear out");
     }
 
-    private void expect(StoreReader view, Recorded later, Cause.Earlier earlier, String deed, Expectation expected) {
+    private void expect(StoreReader view, Recorded later, Cause.Earlier earlier, String deed,
+            Predicate<@Nullable Sequel> expected) {
         long position = later.position() - earlier.positions();
-        if (!expected.holdsOf(decode(view.get(Table.STATES, RowKeys.position(position))))) {
+        if (!expected.test(decode(view.get(Table.STATES, RowKeys.position(position))))) {
             report(view, position,
                     "was " + deed + " at position " + later.position() + ", but its stored state does not show that");
         }
@@ -123,7 +127,4 @@ final class Sequels {
         }
     }
 
-    private interface Expectation {
-        boolean holdsOf(@Nullable Sequel sequel);
-    }
 }

@@ -107,7 +107,11 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     @Override
     public CompletableFuture<?> lookFor(String key) {
         if (permissionOf(key) != Permission.PUBLIC) return revocations.confirm().thenRun(() -> explainRefusal(key));
-        return lookForUnknown(key).thenRun(() -> explainRefusal(key));
+        return lookForUnknown(key).thenCompose(_ -> confirmIfKnown(key)).thenRun(() -> explainRefusal(key));
+    }
+
+    private CompletableFuture<Boolean> confirmIfKnown(String key) {
+        return permissionOf(key) == Permission.PUBLIC ? CompletableFuture.completedFuture(true) : revocations.confirm();
     }
 
     private void explainRefusal(String key) {
@@ -196,7 +200,17 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     private void poll() {
         if (closed) return;
-        renew().whenComplete((_, _) -> loop.schedule(this::poll, pollMillis(), TimeUnit.MILLISECONDS));
+        renew().thenCompose(this::repair)
+                .whenComplete((_, _) -> loop.schedule(this::poll, pollMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** A forced quorum on shard 0 can lose a revocation that the other shards remember. */
+    private CompletableFuture<?> repair(Register read) {
+        KeyTable table = KeyTable.of(read);
+        return table.live(root).stream().filter(key -> revoked.contains(key.number())).findFirst()
+                .<CompletableFuture<?>>map(
+                        key -> gateway.compareAndSet(REGISTER, read.version(), table.without(key, root).encode()))
+                .orElse(CompletableFuture.completedFuture(true));
     }
 
     private long pollMillis() {

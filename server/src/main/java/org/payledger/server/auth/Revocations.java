@@ -60,7 +60,7 @@ final class Revocations {
     // Only on the loop.
     private final ArrayDeque<Waiters> waiting = new ArrayDeque<>();
     private Moment askedAt = new Moment(0, 0);
-    private int shard = ThreadLocalRandom.current().nextInt(1 << 20);
+    private int shard;
     private long reads;
     private long lastAnswered;
 
@@ -69,6 +69,8 @@ final class Revocations {
         this.loop = loop;
         this.gateway = gateway;
         this.onRead = onRead;
+        // Shard 0's list adds nothing to its table, and would have lost the same revocations in a forced quorum.
+        shard = 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateway.shards() - 1));
     }
 
     /** Completes once no node accepts the key in a request that begins later. */

@@ -9,11 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.MemoryStore;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -166,6 +171,31 @@ class ApiKeysTest {
             assertThat(status(node, key.text("secret"))).isEqualTo(200);
             node.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY));
             assertThat(List.of(status(node, key.text("secret")), status(node, lost))).containsOnly(401);
+        }
+    }
+
+    @Test
+    void aRevocationThatShardZeroLosesIsRepeatedFromAnotherShard() throws InterruptedException {
+        MemoryStore first = new MemoryStore();
+        MemoryLedger forced = new MemoryLedger(2, shard -> List.of(shard == 0 ? first : new MemoryStore()));
+        byte[] table = RowKeys.register(KeyTable.REGISTER);
+        Answer key;
+        try (TestNode node = new TestNode(forced, here)) {
+            key = create(node, "admin");
+            byte[] before;
+            synchronized (forced) {
+                before = Objects.requireNonNull(first.get(Table.REGISTERS, table));
+            }
+            node.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY));
+            synchronized (forced) {
+                first.put(Table.REGISTERS, table, before);
+                first.delete(Table.REGISTERS, RowKeys.register("revoked_api_keys"));
+            }
+        }
+        try (TestNode emptied = new TestNode(forced, there)) {
+            assertThat(status(emptied, key.text("secret"))).isEqualTo(401);
+            while (emptied.get("/v1/api_keys").body().contains(key.text("id")))
+                Thread.sleep(50);
         }
     }
 
