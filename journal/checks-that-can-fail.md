@@ -44,6 +44,15 @@ needs it.
 It does not bypass the kernel's page cache. Direct I/O is refused by some file systems, and would need a second path
 beside it. Rot under a cached page is found by a later scrub, once the page has left.
 
+A failed checksum stops its replica, as before. With the same journal file damaged on all three nodes of a real cluster,
+`verify` named the three files and exited 1, and the shard had no leader from then on and not only after the next restart.
+
+## What it costs
+
+One run, on three nodes of three cores each, on a 32-core machine with a load average of about 45 from other work. Under the
+standard mix at 8,000 payments/s, `verify` read 679,000 records, 306,000 sub-accounts and 189,000 keys in 5.9 s and found
+nothing; afterwards, idle, it read 936,000 records in 4.0 s. 0.3.0 was not run beside it, so the added cost is not known.
+
 ## Which keys are retained
 
 A transaction is at most one window later than its claim, and a claim is kept until its shard's horizon passes it. So every

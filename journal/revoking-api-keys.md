@@ -31,6 +31,12 @@ would be a guess: that shard may be alive behind a partition, with a node that s
 
 `GET /v1/status` and `GET /v1/cluster` pass on the last known keys when no shard answers, since that is when an operator needs them.
 
+On three real nodes, one was paused, an admin key was revoked through another (2.2 s), and a payout and a new admin key were
+asked of the paused node just before it woke. Both got 401, in two runs of two.
+
+A forced quorum on shard 0 can lose a revocation. So a node prefers another shard's list, and revokes again any key that
+the list names and the table lacks as revoked.
+
 Changes to keys do not rely on the lease at all. The caller's key is looked up in the very table that the compare-and-set replaces.
 
 ## Restored keys
