@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Listing;
@@ -66,7 +67,7 @@ public final class Clients implements AutoCloseable {
         LoadSettings patient = settings.withConnections(16, 1).withTimeout(Duration.ofSeconds(10));
         readersCaller = new Caller(loops.next(), patient, requests, recorder, seeds.split());
         readers = new Readers(readersCaller, recorder);
-        keylessCaller = new Caller(callers.getFirst().loop(), Caller.withoutKey(settings), requests, recorder,
+        keylessCaller = new Caller(readersCaller.loop(), Caller.withoutKey(settings), requests, recorder,
                 seeds.split());
     }
 
@@ -98,8 +99,9 @@ public final class Clients implements AutoCloseable {
         Caller first = callers.getFirst();
         processors = new Processors(first, recorder, seeds.split(), list);
         pace(first, PROCESSOR_STORIES_PER_SECOND, processors::next);
-        var holders = new KeyHolders(first, keylessCaller, seeds.split(), () -> running);
-        first.loop().execute(holders::rotate);
+        // A revocation takes seconds, and must not hold up the payments that would share its connection.
+        var holders = new KeyHolders(readersCaller, keylessCaller, seeds.split(), () -> running);
+        readersCaller.loop().execute(holders::rotate);
         pace(keylessCaller, USES_OF_KEYS_PER_SECOND, holders::use);
         repeat(100, readers::snapshot);
         repeat(200, random -> readers.statement(random, people));
@@ -242,12 +244,13 @@ public final class Clients implements AutoCloseable {
 
     private void awaitAnswers(Duration patience) throws InterruptedException, TimeoutException {
         long deadline = recorder.now() + patience.toNanos();
-        for (Caller caller : callers) {
+        List<Caller> all = Stream.concat(callers.stream(), Stream.of(readersCaller, keylessCaller)).toList();
+        for (Caller caller : all) {
             caller.loop().submit(() -> {}).sync();
             while (caller.unfinished() > 0) {
                 if (recorder.now() > deadline)
                     throw new TimeoutException(
-                            callers.stream().mapToLong(Caller::unfinished).sum() + " requests have no answer");
+                            all.stream().mapToLong(Caller::unfinished).sum() + " requests have no answer");
                 Thread.sleep(5);
             }
         }
