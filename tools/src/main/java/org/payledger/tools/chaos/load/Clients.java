@@ -105,6 +105,7 @@ public final class Clients implements AutoCloseable {
         pace(keylessCaller, USES_OF_KEYS_PER_SECOND, holders::use);
         repeat(100, readers::snapshot);
         repeat(200, random -> readers.statement(random, people));
+        repeat(200, readers::statementInTinyPages);
         repeat(1000, readers::payments);
         repeat(3000, random -> readers.balances(random, 1));
         reading.add(CompletableFuture.runAsync(this::followFeed, THREADS));

@@ -40,10 +40,19 @@ public final class Health implements AutoCloseable {
         long deadline = System.nanoTime() + patience.toNanos();
         while (true) {
             List<Response> answers = IntStream.range(0, nodes).mapToObj(node -> get(node, "/health")).toList();
-            if (answers.stream().allMatch(answer -> answer.status() == 200)) return;
+            if (answers.stream().allMatch(answer -> answer.status() == 200)) {
+                // A node is healthy even while one of its shards is not, which only the status shows.
+                answers = List.of(get(0, "/v1/status"));
+                if (allUp(answers.getFirst())) return;
+            }
             if (System.nanoTime() - deadline > 0) throw new TimeoutException("not every node is healthy: " + answers);
             Thread.sleep(100);
         }
+    }
+
+    private static boolean allUp(Response status) {
+        return status.status() == 200 && Views.JSON.readTree(status.body()).path("nodes").valueStream()
+                .allMatch(node -> node.path("state").asString().equals("up"));
     }
 
     /** Runs {@code payledger verify}, and asks every node what its own audit has found. Both must find nothing. */

@@ -43,6 +43,7 @@ record Races(Caller caller, Population people, RandomGenerator random) {
         stories.get(random.nextInt(stories.size())).run();
         if (random.nextInt(stories.size()) == 0) unnamedRefunds();
         if (random.nextInt(stories.size()) == 0) refundOfFailingPayment();
+        if (random.nextInt(stories.size()) == 0) burst();
         if (random.nextInt(4 * stories.size()) == 0) longHold();
         if (random.nextInt(8 * stories.size()) == 0) new PayoutRace(caller, random).start();
     }
@@ -199,6 +200,14 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 Stream.concat(Stream.of(repeated, repeated), Stream.generate(this::payment).limit(random.nextInt(3)))
                         .toList(),
                 _ -> {});
+    }
+
+    /** Rows that share one time, so that a page of a statement often ends among them. */
+    private void burst() {
+        String customer = shopper(random);
+        String merchant = smallMerchant(random);
+        caller.sendBatch(Stream.generate(() -> new Pay("{" + customer + "}" + newId(random), customer, merchant,
+                random.nextLong(1, 10), 0, CONTENDED, null)).limit(4).toList(), _ -> {});
     }
 
     private void wrongAccounts() {

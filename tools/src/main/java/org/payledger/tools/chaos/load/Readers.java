@@ -85,6 +85,16 @@ final class Readers {
         String account = whole || random.nextBoolean() ? Population.small(random) : people.merchant(random);
         Instant from = whole ? null : recentSnapshot(random, 5);
         int limit = from == null ? FULL_PAGE : random.nextInt(5, 100);
+        statement(account, from, limit);
+    }
+
+    /** Reads a busy account's latest rows a few at a time, so that pages end wherever they can. */
+    void statementInTinyPages(RandomGenerator random) {
+        Instant from = recentSnapshot(random, 5);
+        if (from != null) statement(Population.smallMerchant(random), from, random.nextInt(1, 4));
+    }
+
+    private void statement(String account, @Nullable Instant from, int limit) {
         long start = recorder.now();
         List<JsonNode> pages = pages(
                 "/v1/accounts/" + account + "/entries?limit=" + limit + (from == null ? "" : "&from=" + from));
