@@ -1,5 +1,7 @@
 # Refusing work under overload
 
+These were the rules up to 0.3.0. [One rule](admission.md) has replaced them.
+
 ## Problem
 
 At three times capacity, useful throughput must hold and refusals must be quick. The first version bounded each queue by

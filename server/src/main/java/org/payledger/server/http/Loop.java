@@ -22,10 +22,7 @@ final class Loop {
     private static final long STRANGERS_SLICE_NANOS = MICROSECONDS.toNanos(250);
     /** While requests wait, a turn comes at least this often. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
-    /**
-     * Refusals get this fraction of the time since the last turn, so that they are prompt but never stop the work. A flood
-     * that needs more is left waiting.
-     */
+    /** A lane's refusals get this fraction of the time since the last turn, so that they neither starve nor stop the work. */
     private static final int REFUSING_SHARE = 8;
     private static final long LEAST_REFUSING_NANOS = MICROSECONDS.toNanos(125);
     private static final long MOST_REFUSING_NANOS = MICROSECONDS.toNanos(4000);

@@ -1,0 +1,93 @@
+# One admission rule
+
+## Problem
+
+The [first rules](overload.md) counted a request's bytes, and neither its work nor its answer. A request for a page of the feed
+is a hundred bytes and its answer can be a megabyte. So a read-only key could exhaust a node's heap, callers with no key could
+use up its direct memory, connections or file descriptors, and a few readers could turn the payments of other nodes into 503s.
+There were also about ten thresholds, several of which measured latency that the others had caused.
+
+The node is also moving to one event loop for each core, which will run consensus too. Netty's decoder parses all that a socket
+gives, in one go, so a few pipelining callers could have held that loop for long enough to cause an election.
+
+## The rule
+
+**A request starts when its lane has room, and is refused if it has not started within half a second.** Its cost is its head,
+four times its body, a fixed overhead, and its expected answer: 512 KiB for a page, and for another read the size of the last
+answer on its connection. Memory, connections and the length of a turn each have one plain bound beside it.
+
+| Question | Options | Choice |
+|---|---|---|
+| When there is no room | Refuse at once; wait briefly | Wait. A waiting request costs nothing, a burst or a failover then needs no exception, and a caller with a bounded number of connections cannot ask for refusals faster than one round each half second |
+| How much room | Fixed; what was finished lately | Fixed for reads. For writes also the last quarter second, since a fixed room caps the rate at room over latency. A model with 150 ms of latency is a test |
+| Order in line | Oldest first; newest first | Oldest first until the oldest has waited 250 ms, then newest. Oldest first alone would make every admitted request wait the full time |
+| Parsing | Netty's decoder in the pipeline; our own parser; Netty's decoder, pulled | Pulled, one request ahead. The rest stays as bytes, and the socket is not read |
+| Who gives way for memory | The largest; the oldest; the product | The product. An honest batch is larger than a stalled reader's buffer, but is not held for long |
+| Finding retries | A hint of recent keys; joining the attempt under way | Joining, on one loop. The hint and its 4 MB went. A retry through another loop or node still meets the first attempt on the key's shard |
+
+Only the chosen options were built. One old rule stays: a request whose callers have all gone stops fighting rivals for an
+account's funds after two tries, since its retry may be on another node, and they would compete.
+
+## Greedy and stalled callers
+
+Three nodes with 2 GB heaps and two cores each by their settings, `payledger bench --rate 3000` for 30 s, and for 20 s of that
+`payledger chaos crowd`: 5,004 connections in six habits, with the same API key as the bench. Each row is one run, on a
+32-core machine whose load from other work was 10 to 60, so only large differences count.
+
+| Build | Payments/s | p50 | p99 | Resent | Wrong answers | Nodes lost |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 765, and at most 124 in the sampled seconds of the crowd | 19 s | 36 s | 451,560 | 0 | 0, but 20 leaders were elected, against 5 below |
+| Lanes, and turns by API key | 2,993 | 100 ms | 3.4 s | 9,584 | 0 | 0 |
+| Deep pipelines wait apart, and a turn is a cost, not a connection | 3,011 | 62 ms | 1.1 s | 0 | 0 | 0 |
+| Answers before new requests, payments before reads | 3,012 | 33 ms | 0.52 s | 1,289 | 0 | 0 |
+| The same, on the loops that also carry the peers' traffic | 3,007 | 38 ms | 0.87 s | 1,340 | 0 | 0, with 6 leaders elected |
+
+Without the crowd, p50 was 4 to 8 ms. In the fourth row the worst waits came in the first seconds, while the crowd connected;
+from then on each sampled second's p99 was 69 to 149 ms. One more run of nearly that build, while the machine's load was 51, had
+a p99 of 2.6 s and was slow before the crowd came.
+
+- 72 connections pipelining pages of 10 KB records: the mix kept 2,993 payments/s with nothing resent, at a p99 of 259 ms.
+- 16,383 connections that never finish their headers, against one node with `ulimit -n` 20,000: it held about 10,080 descriptors,
+  `/health` answered 200 in 2 to 122 ms, and a bench and a backup succeeded. Its temporary directory was mounted `noexec`.
+
+## Floods of payments
+
+The goal is 90% of the peak at three times the peak, 70% at ten times, and recovery within a second. Three nodes had one core
+each, and `payledger chaos overload` offered each rate for 8 s, on 2,048 connections a node with 16 requests on each. The machine's
+other work ran on the same cores at a lower priority, and its load is given, since it moved the results more than the code did.
+
+| Build | Machine's load | Peak | At 3x | At 10x | p99 in the second second after 3x |
+|---|---|---|---|---|---|
+| The rule | 16 | 49,252/s | 87% | 106% | 57 ms |
+| The rule, on the shared loops | 52 | 42,096/s | 54% | 89% | 2.0 s |
+| The same | 44 | 44,748/s | 63% | 83% | 1.1 s |
+| The same | 38 | 38,141/s | 88% | 93% | 94 ms |
+| 0.3.0, beside the second row | 51 | 43,104/s | 72% | 75% | 66 ms |
+| Refusals held strictly to an eighth of the time, beside the third | 44 | 37,304/s | 63% | 95% | 3.3 s |
+| No reading behind a waiting request, beside the fourth | 38 | 37,559/s | 82% | 101% | 70 ms |
+
+So the goal at ten times is met, and that at three times is not. In the one run side by side, 0.3.0 did better at three times. The
+last two rows gained nothing and were dropped. After ten times, latency took over 3 s to recover; the generator goes on sending
+its own backlog for 2 s of that.
+
+Three more runs are left out of the table, because their short warm-up put the peak below what the flood then achieved: 121% and
+95% for the rule, and for 0.3.0 136% and 51%, and 140% and 83%. In that run of the rule, and in the second row, the first seconds at
+half of the peak met 4,000 to 5,000 refusals, where 0.3.0 had none.
+
+Three times is probably harder than ten because the generator then has no backlog, and sends each request by itself, so that each
+refusal costs a read and a write. That was not profiled.
+
+## Wrong guesses
+
+- **That separate lanes are enough.** An honest read that is refused holds its caller's connection, and the caller's payments
+  queue behind it, in the client. Fairness was needed within a lane too.
+- **That fixed slices of a turn are fair.** Most of a read's work is done when its reply arrives, outside any slice. Greedy reads
+  made the turns long, and the payments' one millisecond in each was too little. Order fixed it, and not size.
+- **That refusals could have what time is left.** With 125 µs in each turn, a flood at three times the peak got almost no
+  refusals. Throughput held, but the callers timed out with no answer. They now get at least an eighth of the time, and whatever is spare.
+
+## What is still open
+
+- A turn is bounded for parsing, starting, refusing and writing. Netty's pass over the ready sockets, and the rendering of one
+  page or of one batch of several megabytes, are not sliced. Their lengths were not measured.
+- The crowd was not run over TLS.
