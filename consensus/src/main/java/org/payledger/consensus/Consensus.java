@@ -60,7 +60,7 @@ public interface Consensus {
 
     /**
      * Closes the replica of a group that this node has been removed from, if it is open, and deletes its files. Those
-     * that a forced quorum has overruled are set aside instead, and it fails on those of another node.
+     * that a forced quorum has overruled are set aside instead, so it fails unless one of the group's nodes answers. It also fails on another node's files.
      */
     CompletableFuture<Void> delete(int group);
 

@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.payledger.consensus.core.Membership;
-import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
@@ -99,8 +97,12 @@ public record Checkpoints(Path directory) {
         return Files.createDirectories(draft);
     }
 
-    /** Makes a filled draft the latest checkpoint. Only the files that the one before lacks are read. */
-    public Manifest commitDraft(Path draft, Position last, Membership members, Manifest before) throws IOException {
+    /**
+     * Makes a filled draft the latest checkpoint. Only the files that the one before lacks are read.
+     *
+     * @param described the manifest, but for its files
+     */
+    public Manifest commitDraft(Path draft, Manifest described, Manifest before) throws IOException {
         Map<String, StoredFile> known = new HashMap<>();
         before.files().forEach(file -> known.put(file.name(), file));
         List<StoredFile> files = new ArrayList<>();
@@ -113,7 +115,7 @@ public record Checkpoints(Path directory) {
                 files.add(same && old != null ? old : StoredFile.of(draft, name));
             }
         }
-        var manifest = new Manifest(last, members, files);
+        var manifest = new Manifest(described.last(), described.members(), files, described.termStarts());
         commit(Objects.requireNonNull(draft.getParent()), manifest);
         return manifest;
     }

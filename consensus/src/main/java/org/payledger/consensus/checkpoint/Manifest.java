@@ -11,14 +11,22 @@ import org.payledger.ledger.codec.Decoder;
  *
  * @param last the last entry that it holds
  * @param members as of that entry
+ * @param termStarts the first entry of each of the latest terms up to that one, oldest first
  */
-public record Manifest(Position last, Membership members, List<StoredFile> files) {
+public record Manifest(Position last, Membership members, List<StoredFile> files, List<Position> termStarts) {
     /** Stands for the empty state before the first entry. */
-    public static final Manifest NONE = new Manifest(Position.START, Membership.NONE, List.of());
+    public static final Manifest NONE = of(Position.START, Membership.NONE);
+    private static final int MAX_TERMS = 1000;
     private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
     public Manifest {
         files = List.copyOf(files);
+        termStarts = List.copyOf(termStarts.subList(Math.max(0, termStarts.size() - MAX_TERMS), termStarts.size()));
+    }
+
+    /** Describes a checkpoint that has no files yet, and no known history. */
+    public static Manifest of(Position last, Membership members) {
+        return new Manifest(last, members, List.of(), List.of());
     }
 
     public static Manifest decode(byte[] bytes) {
@@ -27,6 +35,12 @@ public record Manifest(Position last, Membership members, List<StoredFile> files
 
     public byte[] encode() {
         return CODEC.encode(this);
+    }
+
+    /** Whether this checkpoint is known to have another entry in the place of one that is before its last. */
+    public boolean contradicts(Position entry) {
+        return termStarts.reversed().stream().filter(start -> start.index() <= entry.index()).findFirst()
+                .filter(start -> start.term() != entry.term()).isPresent();
     }
 
     public long index() {

@@ -111,7 +111,9 @@ final class Follower implements Role {
 
     /** Whether this log holds one of the leader's positions. Throws if it holds another there that it must keep. */
     private boolean agrees(Position theirs) {
-        if (theirs.index() < log.base().index() || theirs.index() > log.last().index()) return false;
+        Position base = log.base();
+        if (theirs.index() < base.index() && theirs.term() > base.term()) throw new Diverged(leader, base);
+        if (theirs.index() < base.index() || theirs.index() > log.last().index()) return false;
         Position own = log.at(theirs.index());
         if (own.equals(theirs)) return true;
         // Two entries with one term and index mean that a leader has forgotten what it sent.

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.payledger.consensus.checkpoint.Download;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
+import org.payledger.consensus.core.Diverged;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.Raft;
 import org.payledger.runtime.Loop;
@@ -61,6 +62,10 @@ final class CheckpointCopy {
             if (!offered.last().equals(target)) {
                 giveUp("the peer has another history");
                 return;
+            }
+            Position committed = raft.log().at(raft.log().commit());
+            if (committed.index() < offered.index() && offered.contradicts(committed)) {
+                throw new Diverged(source, committed);
             }
             LOG.info("Group {} is copying checkpoint {} from node {}", site.group(), target.index(), source);
             manifest = offered;

@@ -15,7 +15,6 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
-import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Log;
@@ -160,8 +159,13 @@ final class Checkpointer {
 
     private void fill(Path draft) {
         Position last = log.at(applier.applied());
-        Membership members = log.membersAt(last.index());
         Manifest before = latest();
+        List<Position> termStarts = new ArrayList<>(before.termStarts());
+        for (long index = before.index() + 1; index <= last.index(); index++) {
+            if (termStarts.isEmpty() || termStarts.getLast().term() != log.at(index).term())
+                termStarts.add(log.at(index));
+        }
+        var described = new Manifest(last, log.membersAt(last.index()), List.of(), termStarts);
         restartCounting();
         CompletableFuture<?> filled;
         try {
@@ -171,7 +175,7 @@ final class Checkpointer {
         }
         filled.whenCompleteAsync((_, failure) -> {
             if (failure != null) jobs.halt(Halt.ofStateMachine(failure));
-            jobs.offload(Loop.Workers.BACKGROUND, () -> checkpoints.commitDraft(draft, last, members, before),
+            jobs.offload(Loop.Workers.BACKGROUND, () -> checkpoints.commitDraft(draft, described, before),
                     manifest -> {
                         previousIndex = before.index();
                         kept.put(manifest.index(), manifest);

@@ -191,7 +191,9 @@ final class LocalReplica<A> implements Replica<A> {
                 boolean excused = leadership != null && leadership.leader.excuse(from);
                 yield answer(excused ? Request.Answer.AGREED : Request.Answer.NOT_EXCUSED);
             }
-            case Request.Compare _ -> CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
+            case Request.Compare _ -> run == null
+                    ? Leadership.failure(NOT_RUNNING)
+                    : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
             case Request.OfCheckpoint part ->
                 run == null ? Leadership.failure(NOT_RUNNING) : run.checkpointer.serve(part);
         };

@@ -56,7 +56,7 @@ public final class ReplicaDirectory {
                     Files.createLink(link, file);
                 }
             }
-            checkpoints().commitDraft(draft, new Position(1, first - 1, 0), founders, Manifest.NONE);
+            checkpoints().commitDraft(draft, Manifest.of(new Position(1, first - 1, 0), founders), Manifest.NONE);
         }
         var start = new Change.Start(logId, node, new HardState(Lineage.FIRST, 1, HardState.NO_BALLOT, false), first);
         Log.create(log(), start, List.of(new Entry(new Position(1, first, 0), Entry.Kind.MEMBERS, founders.encode())));

@@ -1,6 +1,7 @@
 package org.payledger.consensus.replica;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,16 @@ final class Retirement {
 
     /** Call it on the site's loop. */
     static CompletableFuture<Boolean> retire(Site site) {
-        List<CompletableFuture<Lineage>> answers = site.peersWith(List.of()).stream()
-                .map(peer -> site.ask(peer, new Request.Compare()).handle(
-                        (answer, _) -> answer == null ? Lineage.FIRST : Wire.LINEAGES.read(new Decoder(answer))))
-                .toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenCompose(_ -> {
-            List<Lineage> theirs = answers.stream().map(CompletableFuture::resultNow).toList();
+        List<Lineage> theirs = new ArrayList<>();
+        CompletableFuture<?>[] asked = site.peersWith(List.of()).stream()
+                .map(peer -> site.ask(peer, new Request.Compare())
+                        .thenAccept(answer -> theirs.add(Wire.LINEAGES.read(new Decoder(answer))))
+                        .exceptionally(_ -> null))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(asked).thenCompose(_ -> {
+            if (asked.length > 0 && theirs.isEmpty()) {
+                return Leadership.failure("no node that holds group " + site.group() + " answers");
+            }
             return site.loop().offload(Loop.Workers.BACKGROUND, Jobs.callable(() -> dispose(site, theirs)));
         });
     }

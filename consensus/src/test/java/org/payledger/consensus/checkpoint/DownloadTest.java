@@ -84,6 +84,7 @@ class DownloadTest {
         Path draft = checkpoints.beginDraft(index);
         for (int i = 0; i < contents.length; i++)
             Disk.sync(Files.writeString(draft.resolve("file-" + i), contents[i]));
-        return checkpoints.commitDraft(draft, new Position(1, index, 1), Membership.of(List.of(1)), Manifest.NONE);
+        return checkpoints.commitDraft(draft, Manifest.of(new Position(1, index, 1), Membership.of(List.of(1))),
+                Manifest.NONE);
     }
 }

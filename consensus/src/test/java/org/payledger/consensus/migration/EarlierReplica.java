@@ -58,7 +58,7 @@ public final class EarlierReplica {
         Path draft = checkpoints.beginDraft(0);
         for (Path file : Disk.list(files))
             Files.createLink(draft.resolve(file.getFileName()), file);
-        Manifest saved = checkpoints.commitDraft(draft, new Position(term, next - 1, 0), Membership.NONE,
+        Manifest saved = checkpoints.commitDraft(draft, Manifest.of(new Position(term, next - 1, 0), Membership.NONE),
                 Manifest.NONE);
         var manifest = new EarlierFiles.EarlierManifest(new EarlierFiles.Last(term, next - 1), configuration,
                 saved.files());

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -71,12 +72,15 @@ class ComingBackTest {
         group.awaitAgreement();
     }
 
-    @Test
-    void aRestoreThatLeavesNoTraceHaltsTheReplicaThatKnowsBetter() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void aRestoreThatLeavesNoTraceHaltsTheReplicaThatKnowsBetter(boolean othersCompact, boolean itCompacts) {
         Snapshot disk = group.machine(0).disk().snapshot();
         Snapshot witness = group.machine(0).memory().snapshot();
         group.kill(1);
         group.write(30);
+        if (itCompacts) compact(2);
+        int lines = group.node(group.leader()).diary().lines().size();
         group.kill(0, 2);
         group.checks = false;
         group.machine(0).disk().restore(disk);
@@ -84,6 +88,10 @@ class ComingBackTest {
         group.start(0);
         group.start(1);
         group.write(1);
+        if (othersCompact) {
+            group.write(40);
+            compact(group.leader());
+        }
         group.start(2);
         group.awaitProblem(2, "may have been acknowledged");
         group.runFor(30_000);
@@ -93,7 +101,7 @@ class ComingBackTest {
         group.runFor(100);
         group.order(2);
         group.write(1);
-        assertThat(group.node(2).diary().lines()).hasSize(34);
+        assertThat(group.node(2).diary().lines()).hasSize(lines + 1);
     }
 
     @Test
@@ -392,6 +400,15 @@ class ComingBackTest {
         group.awaitAgreement();
         assertThat(group.node(node).diary().restores).isOne();
         assertThat(Files.exists(segment)).isTrue();
+    }
+
+    /** Has a node give up the start of its log. */
+    private void compact(int node) {
+        for (int round = 0; round < 2; round++) {
+            group.write(50);
+            group.await(group.replica(node).checkpoint());
+        }
+        group.runFor(200);
     }
 
     private static void flipBit(Path file, int offset) throws IOException {

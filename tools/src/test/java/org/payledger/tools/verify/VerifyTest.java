@@ -126,7 +126,7 @@ class VerifyTest {
             Disk.deleteTree(node.store(0));
             Path draft = checkpoints.beginDraft(0);
             forged.checkpoint(honest.checkpointIndex(), draft).join();
-            checkpoints.commitDraft(draft, manifest.last(), manifest.members(), Manifest.NONE);
+            checkpoints.commitDraft(draft, manifest, Manifest.NONE);
         }
     }
 }
