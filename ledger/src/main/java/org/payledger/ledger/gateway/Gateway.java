@@ -84,16 +84,14 @@ public final class Gateway {
 
     /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */
     public CompletableFuture<Outcome<Recorded>> submit(String key, Order order) {
-        return submit(key, order, false, Errands.ALWAYS);
+        return submit(key, order, Errands.ALWAYS);
     }
 
     /**
-     * @param repeated whether the key is probably claimed already, so that a busy shard should serve it before new ones
      * @param wanted whether the caller still waits; if not, an order that meets contention is left undecided
      */
-    public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, boolean repeated,
-            BooleanSupplier wanted) {
-        return keyed.submit(key, order, repeated, wanted);
+    public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, BooleanSupplier wanted) {
+        return keyed.submit(key, order, wanted);
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {

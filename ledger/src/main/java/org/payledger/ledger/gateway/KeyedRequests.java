@@ -47,16 +47,16 @@ final class KeyedRequests {
         this.notices = notices;
     }
 
-    CompletableFuture<Outcome<Recorded>> submit(String text, Order order, boolean repeated, BooleanSupplier wanted) {
+    CompletableFuture<Outcome<Recorded>> submit(String text, Order order, BooleanSupplier wanted) {
         KeyHash key = KeyHash.of(sha256, text);
         Digest fingerprint = Fingerprints.of(sha256, order);
         int executor = executor(key, order);
         CompletableFuture<Reply> claimed = calls.atOwner(key.slot(),
                 shard -> {
                     Command claim = new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null);
-                    return repeated ? calls.write(shard, claim) : calls.start(shard, claim);
+                    return calls.start(shard, claim);
                 });
-        Invitation invitation = repeated ? null : invitations.consider(order, executor);
+        Invitation invitation = invitations.consider(order, executor);
         CompletableFuture<Reply> ended = claimed.thenCompose(reply -> reply instanceof Reply.Claimed claim
                 ? executeOrRenew(key, fingerprint, claim, order, invitation, wanted)
                 : completedFuture(reply));

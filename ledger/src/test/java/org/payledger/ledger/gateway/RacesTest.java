@@ -163,7 +163,7 @@ final class RacesTest extends LedgerScript {
         slow.submit("lost", new Order.Refund(first.id(), "", 100, Metadata.NONE));
         world.await(grant);
 
-        assertThat(world.await(gateway.submit("payout", transfer(shop, "funding:USD", 100), false, () -> false)))
+        assertThat(world.await(gateway.submit("payout", transfer(shop, "funding:USD", 100), () -> false)))
                 .isInstanceOf(Outcome.Applied.class);
     }
 

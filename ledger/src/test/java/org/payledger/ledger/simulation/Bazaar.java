@@ -104,7 +104,7 @@ final class Bazaar {
 
     private void submit(Order order, Consumer<Recorded> whenApplied) {
         String key = "k" + keys++;
-        cluster.call((gateway, wanted) -> gateway.submit(key, order, false, wanted), outcome -> {
+        cluster.call((gateway, wanted) -> gateway.submit(key, order, wanted), outcome -> {
             if (outcome instanceof Outcome.Applied<Recorded> applied) whenApplied.accept(applied.value());
         });
     }

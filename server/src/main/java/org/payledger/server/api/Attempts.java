@@ -22,7 +22,7 @@ final class Attempts {
         Attempt(Request request, String key, Order order) {
             this.order = order;
             latest = request;
-            outcome = request.gateway().submit(key, order, false, () -> latest.wanted());
+            outcome = request.gateway().submit(key, order, () -> latest.wanted());
         }
     }
 
