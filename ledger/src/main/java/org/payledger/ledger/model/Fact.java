@@ -5,8 +5,8 @@ import java.util.Locale;
 /**
  * One thing that the processor says about a payment.
  *
- * @param id the refund's or dispute's id; empty for the payment itself. After a line feed, which no id has, may follow
- *        what the sender takes the payment to be: see {@link #assuming}
+ * @param id the refund's or dispute's id; empty for the payment itself. In the logs and parked facts of releases up to
+ *        0.3.0, a line feed may follow, and then what the sender assumed the payment to be
  * @param amount the refund's or dispute's amount; 0 for the payment itself
  */
 public record Fact(Type type, String id, long amount) {
@@ -44,15 +44,6 @@ public record Fact(Type type, String id, long amount) {
         } else {
             Checks.requireAmount(amount, 1, "amount");
         }
-    }
-
-    /**
-     * The same fact, to be compared with its payment when the two meet, which may be after it has been parked.
-     *
-     * @param paymentAmount 0 if the sender does not say
-     */
-    public Fact assuming(String currency, long paymentAmount) {
-        return new Fact(type, id + ASSUMING + terms(currency, paymentAmount), amount);
     }
 
     /** The fact without what it assumes. */

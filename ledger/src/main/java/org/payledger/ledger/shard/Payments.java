@@ -75,6 +75,9 @@ final class Payments {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, aids);
         }
+        if (tracked.sequel() == null && notice instanceof Notice.Plain(Fact fact, _) && fact.equals(Fact.SUCCEEDED)) {
+            return confirm(tracked.recorded());
+        }
         Stored payment = load(tracked);
         boolean misfit = misfit(payment, notice);
         // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
@@ -158,6 +161,14 @@ final class Payments {
         return "re_" + HexFormat.of().toHexDigits(key.high()) + HexFormat.of().toHexDigits(key.low() ^ claimTime);
     }
 
+    /** Most payments only ever get this one fact, which moves no money and needs no totals. */
+    private Reply confirm(Recorded payment) {
+        Recorded recorded = postings.post(new Cause.Notification(journal.earlier(payment), Fact.SUCCEEDED), List.of());
+        journal.setSequel(payment, new Sequel.Known(Facts.SUCCEEDED, List.of(recorded.position() - payment.position())));
+        overdue.heardOf(payment);
+        return Reply.OK;
+    }
+
     /** Lists a notice that is about other money than the payment's. */
     private boolean misfit(Stored payment, Notice notice) {
         Charge charge = Notice.chargeOf(notice);
@@ -198,10 +209,7 @@ final class Payments {
             later.clear();
         }
         if (latest != null) later.add(latest.position() - payment.position());
-        // Most payments only ever succeed, and the older form says that in fewer bytes.
-        journal.setSequel(payment, state.equals(PaymentState.CONFIRMED) && later.size() == 1 && recent.isEmpty()
-                ? new Sequel.Known(Facts.SUCCEEDED, later)
-                : new Sequel.Totalled(state, later));
+        journal.setSequel(payment, new Sequel.Totalled(state, later));
     }
 
     private PaymentDraft draft(Stored payment) {

@@ -85,6 +85,17 @@ final class OlderPaymentsTest {
         assertThat(ledger.await(ledger.gateway.status(0)).parkedKeys()).isZero();
     }
 
+    @Test
+    void aParkedRefundInAnotherCurrencyStillMovesNothing() {
+        OneShard ledger = older();
+        ledger.await(ledger.gateway.notifyByKey("order", new Fact(Fact.Type.REFUND_SUCCEEDED, "a\nEUR", 300)));
+        ledger.await(ledger.gateway.notifyByKey("order", new Fact(Fact.Type.REFUND_SUCCEEDED, "b\nUSD", 100)));
+        ledger.version = RuleVersion.LATEST;
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        assertThat(ledger.view(payment).facts().parts()).extracting(Fact::id).containsExactly("b");
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.CONTRADICTION);
+    }
+
     private static List<Object> rest(OneShard ledger, Recorded payment) {
         return List.of(ledger.balance("shop"), ledger.open(), ledger.await(ledger.gateway.timeline(payment.id())));
     }
