@@ -18,3 +18,10 @@ no such refund store what they did before.
 
 An order's bytes are its key's fingerprint, so the new rule could not be a new field of the order. It applies to log entries
 of format 2, and those of 0.1.0 replay as they ran.
+
+**That choice was wrong, and 0.4.0 reverses it.** The fourth option is the right one. A webhook often beats the request that
+records its refund, and 0.3.0 then returned 600 for a refund of 300, for good. The objection to the fourth option only lasts
+until the second refund's own notice comes. So requests and notices now pair as sets: for each amount, the number of pairs
+is the smaller of the two counts. It still costs something: a second try after a failed refund of the same amount moves
+nothing until its notice comes, since "failed, then asked" cannot be told from "asked, then failed". A refund with an id
+of its own avoids that. [A payment's totals](payment-totals.md) has the rest.

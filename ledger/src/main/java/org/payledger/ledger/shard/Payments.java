@@ -164,7 +164,8 @@ final class Payments {
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */
     private Reply confirm(Recorded payment) {
         Recorded recorded = postings.post(new Cause.Notification(journal.earlier(payment), Fact.SUCCEEDED), List.of());
-        journal.setSequel(payment, new Sequel.Known(Facts.SUCCEEDED, List.of(recorded.position() - payment.position())));
+        journal.setSequel(payment,
+                new Sequel.Known(Facts.SUCCEEDED, List.of(recorded.position() - payment.position())));
         overdue.heardOf(payment);
         return Reply.OK;
     }
