@@ -28,7 +28,10 @@ they like, so rows behind the key horizon are left out.
 
 **What failed.** A shard had room for one such request, and a later one displaced it. Backups got away with that by asking
 again every 100 ms. The first run of `BackupTest` showed `verify` losing its request to the background comparison and
-waiting 10 s. A shard now keeps a request for each time.
+waiting 10 s. A shard now keeps a request for each time. I landed a second fault of that kind: an idle shard gives every
+comparer the same clock, so two of them chose the same time, and one released the other's views. `verify` then said "could
+not check" on healthy clusters, in 3 of the fault test's 14 scenarios. Times now have a random part, and a step that any
+replica fails, as during an election, is taken again.
 
 Comparing cannot help one replica, or three that share a fault. So the scrub also checks reversals, captures, voids and
 refunds against the states table in both directions, and the kinds of a payment's accounts. It does not work out a payment's

@@ -2,6 +2,7 @@ package org.payledger.server.audit;
 
 import java.security.SecureRandom;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -121,8 +122,8 @@ final class Desk implements AutoCloseable {
                 views.release(shard, time);
                 yield HELD.encode(new Question.Held(true));
             }
-            case Question.CompareRows(long job, int shard) -> {
-                inspection(job, shard).compareRows(steps);
+            case Question.CompareRows(long job, int shard, List<Integer> absent) -> {
+                inspection(job, shard).compareRows(absent, steps);
                 yield progress(shard, inspection(job, shard));
             }
             case Question.Settle(long job, int shard) -> {

@@ -27,7 +27,7 @@ final class HeldViews {
     /** Returns false if the replica has already passed the time. */
     boolean hold(int shard, long time) {
         CompletableFuture<StoreView> view = new CompletableFuture<>();
-        if (views.putIfAbsent(new Moment(shard, time), view) != null) return true;
+        if (views.putIfAbsent(new Moment(shard, time), view) != null) throw new Unchecked("that time is in use");
         view.orTimeout(ARRIVAL.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.delayedExecutor(LIFE.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
                 .execute(() -> release(shard, time));

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.shard.Header;
@@ -21,6 +22,7 @@ final class Inspection {
     /** Long beside the wait for its time, in which the replicas rest. */
     private static final Duration COMPARISON_STEP = Duration.ofSeconds(2);
     private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
+    private static final Duration ELECTION = Duration.ofSeconds(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
     /** Work stops when nobody has asked after it for this long. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -84,7 +86,7 @@ final class Inspection {
             view().close();
             keys = new KeyCheck(surelyRetainedAfter(keyHorizon));
             Rights rights = new Rights(site, findings, true);
-            Pass pass = new Pass(findings, rights, site.checkFiles(shard).join(), keys::observe);
+            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), keys::observe);
             for (boolean complete = false; !complete;) {
                 Courtesy step = new Courtesy();
                 try (StoreView view = view()) {
@@ -101,12 +103,13 @@ final class Inspection {
         });
     }
 
-    void compareRows(Executor workers) {
+    void compareRows(List<Integer> absent, Executor workers) {
         start(workers, () -> {
-            RowComparison comparison = new RowComparison(site, peers, findings);
+            RowComparison comparison = new RowComparison(site, peers, findings, absent);
             while (!comparison.advance(COMPARISON_STEP)) {
                 if (abandoned()) throw new Unchecked("it was stopped");
             }
+            if (comparison.uncompared().contains(peers.self())) throw new Unchecked("its rows could not be compared");
             uncompared.addAll(comparison.uncompared());
         });
     }
@@ -154,9 +157,24 @@ final class Inspection {
     private void compareWithPeers(StoreView view, List<JournalReader.Stretch> broken) {
         for (int peer : site.holders(shard)) {
             try {
-                if (peer != peers.self()) new Agreement(view, peers, peer, findings).check(broken);
+                if (peer == peers.self()) continue;
+                patiently(() -> {
+                    new Agreement(view, peers, peer, findings).check(broken);
+                    return true;
+                });
             } catch (CompletionException e) {
                 uncompared.add(peer);
+            }
+        }
+    }
+
+    /** A replica refuses for a moment whenever its shard's leader changes. */
+    private static <T> T patiently(Supplier<T> attempt) {
+        for (long deadline = System.nanoTime() + ELECTION.toNanos();; LockSupport.parkNanos(RETRY_PAUSE.toNanos())) {
+            try {
+                return attempt.get();
+            } catch (CompletionException e) {
+                if (System.nanoTime() - deadline > 0) throw e;
             }
         }
     }

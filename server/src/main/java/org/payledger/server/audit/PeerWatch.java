@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class PeerWatch {
         if (comparison == null) {
             boolean due = System.nanoTime() - dueNanos >= 0 && (!everCompared || site.leads(findings.shard()));
             if (!due && !findings.hasHad(Finding.Kind.DIVERGENCE)) return;
-            comparison = new RowComparison(site, peers, findings);
+            comparison = new RowComparison(site, peers, findings, List.of());
             mark = findings.mark();
         }
         if (!comparison.advance(budget)) return;

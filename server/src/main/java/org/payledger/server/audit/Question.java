@@ -54,9 +54,9 @@ sealed interface Question {
     @Tag(10)
     record Release(int shard, long time) implements Question {}
 
-    /** Has a replica begin to compare all the replicas' rows, and asks for its progress. */
+    /** Has a replica begin to compare the rows of all replicas but the absent nodes', and asks for its progress. */
     @Tag(11)
-    record CompareRows(long job, int shard) implements Question {}
+    record CompareRows(long job, int shard, List<Integer> absent) implements Question {}
 
     /** Says that everything was checked, so that older findings which were not repeated go. Progress answers it. */
     @Tag(12)

@@ -14,7 +14,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Table;
@@ -31,75 +35,101 @@ final class RowComparison {
     /** A silent node must not use up the life of the others' views. */
     private static final long HOLD_SECONDS = 5;
     private static final long ROWS_SECONDS = 15;
+    /** How long a replica may fail every step, as during an election, before it is left out. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final long SPREAD_MICROS = 20_000;
 
     private final Site site;
     private final Peers peers;
     private final Findings findings;
     private final int shard;
     private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.values()));
-    private final Set<Integer> uncompared = new TreeSet<>();
+    private final Set<Integer> uncompared;
+    /** The nodes that have failed in the present step. */
+    private final Set<Integer> failed = new TreeSet<>();
+    private final Map<Integer, Long> failingSinceNanos = new HashMap<>();
     private byte[] cursor = FIRST;
     /** How far ahead of the shard's clock a step's time is, which is how long there is to tell every replica. */
     private Duration lead = FIRST_LEAD;
 
-    RowComparison(Site site, Peers peers, Findings findings) {
+    /** @param absent the nodes that are known not to answer */
+    RowComparison(Site site, Peers peers, Findings findings, List<Integer> absent) {
         this.site = site;
         this.peers = peers;
         this.findings = findings;
         this.shard = findings.shard();
+        uncompared = new TreeSet<>(absent);
     }
 
-    /** The nodes that missed a step, and were left out from then on. */
+    /** The nodes that were left out. If this node is among them, the comparison has ended early. */
     List<Integer> uncompared() {
         return List.copyOf(uncompared);
     }
 
-    /** Takes a step, which reads for about a given time. Returns whether every table has been compared. */
+    /** Takes a step, which reads for about a given time. Returns whether the comparison has ended. */
     boolean advance(Duration budget) {
-        List<Integer> holders = site.holders(shard).stream()
-                .filter(node -> node == peers.self() || !uncompared.contains(node)).toList();
-        if (holders.size() < 2) return true;
-        long time = site.ask(gateway -> gateway.status(shard)).join().clock() + lead.toNanos() / 1000;
+        List<Integer> holders = site.holders(shard).stream().filter(node -> !uncompared.contains(node)).toList();
+        if (holders.size() < 2 || !holders.contains(peers.self())) {
+            if (holders.size() > 1) uncompared.add(peers.self());
+            return true;
+        }
+        failed.clear();
         try {
-            Map<Integer, Question.Held> held = askEach(holders, new Question.Hold(shard, time), Question.Held.class);
-            if (!held.values().stream().allMatch(Question.Held::inTime)) {
-                if (lead.compareTo(LONGEST_LEAD) > 0) {
-                    lead = FIRST_LEAD;
-                    throw new Unchecked("the replicas answer too slowly to be compared");
-                }
-                lead = lead.multipliedBy(2);
-                return false;
-            }
-            List<Integer> others = held.keySet().stream().filter(node -> node != peers.self()).toList();
+            step(holders, budget);
+        } catch (CompletionException _) {
+            failed.add(peers.self());
+        }
+        long now = System.nanoTime();
+        failingSinceNanos.keySet().retainAll(failed);
+        for (int node : failed) {
+            if (now - failingSinceNanos.computeIfAbsent(node, _ -> now) > PATIENCE.toNanos()) uncompared.add(node);
+        }
+        if (!failed.isEmpty()) LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+        return tables.isEmpty();
+    }
+
+    private void step(List<Integer> holders, Duration budget) {
+        // A time names its views, and an idle shard tells the same clock to everyone who compares it.
+        long time = site.ask(gateway -> gateway.status(shard)).join().clock() + lead.toNanos() / 1000
+                + ThreadLocalRandom.current().nextLong(SPREAD_MICROS);
+        try {
+            askEach(holders, new Question.Hold(shard, time), Question.Held.class).forEach((node, held) -> {
+                if (held.inTime()) return;
+                failed.add(node);
+                if (lead.compareTo(LONGEST_LEAD) < 0) lead = lead.multipliedBy(2);
+            });
+            List<Integer> others = holders.stream().filter(node -> node != peers.self()).toList();
             // The first range also waits for the time to come, which costs nothing.
-            others = compareRange(time, others);
-            for (long end = System.nanoTime() + budget.toNanos(); !tables.isEmpty() && System.nanoTime() - end < 0;)
-                others = compareRange(time, others);
-            return tables.isEmpty();
+            if (failed.isEmpty()) compareRange(time, others);
+            for (long end = System.nanoTime() + budget.toNanos(); failed.isEmpty() && !tables.isEmpty()
+                    && System.nanoTime() - end < 0;) {
+                compareRange(time, others);
+            }
         } finally {
             holders.forEach(node -> peers.ask(node, new Question.Release(shard, time), Question.Held.class));
         }
     }
 
-    /** Returns the nodes that still answer. */
-    private List<Integer> compareRange(long time, List<Integer> others) {
+    /** Moves on only if every replica has answered. */
+    private void compareRange(long time, List<Integer> others) {
         Table table = tables.element();
         RowRange.Summary own = peers.ask(peers.self(),
                 new Question.Rows(shard, time, new RowRange(table, cursor, null), true, false), RowRange.Summary.class)
                 .join();
         RowRange range = new RowRange(table, cursor, own.next());
-        Map<Integer, RowRange.Summary> theirs = askEach(others, new Question.Rows(shard, time, range, false, false),
-                RowRange.Summary.class);
-        if (theirs.values().stream()
+        if (askEach(others, new Question.Rows(shard, time, range, false, false), RowRange.Summary.class).values()
+                .stream()
                 .anyMatch(other -> other.next() != null || !Arrays.equals(other.hash(), own.hash()))) {
-            Set<Integer> all = new TreeSet<>(theirs.keySet());
-            all.add(peers.self());
-            name(table, askEach(List.copyOf(all), new Question.Rows(shard, time, range, false, true),
-                    RowRange.Summary.class));
+            Map<Integer, RowRange.Summary> listed = askEach(
+                    Stream.concat(Stream.of(peers.self()), others.stream()).toList(),
+                    new Question.Rows(shard, time, range, false, true), RowRange.Summary.class);
+            if (failed.isEmpty()) name(table, listed);
         }
+        if (!failed.isEmpty()) return;
+        failingSinceNanos.clear();
         cursor = Objects.requireNonNullElse(own.next(), FIRST);
         if (own.next() == null) tables.remove();
-        return List.copyOf(theirs.keySet());
     }
 
     /** Blames each replica whose row no majority shares. */
@@ -146,7 +176,7 @@ final class RowComparison {
         Map<Integer, T> answers = new TreeMap<>();
         asked.forEach((node, answer) -> {
             T value = answer.exceptionally(_ -> null).join();
-            if (value == null) uncompared.add(node);
+            if (value == null) failed.add(node);
             else
                 answers.put(node, value);
         });

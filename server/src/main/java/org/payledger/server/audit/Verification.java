@@ -78,7 +78,9 @@ final class Verification {
             List<Replica> replicas = IntStream.range(0, shards).boxed()
                     .flatMap(shard -> site.holders(shard).stream().map(node -> new Replica(shard, node))).toList();
             complete(replicas, replica -> new Question.Inspect(job, replica.shard()));
-            complete(oneOfEachShard(replicas), replica -> new Question.CompareRows(job, replica.shard()));
+            complete(oneOfEachShard(replicas), replica -> new Question.CompareRows(job, replica.shard(),
+                    site.holders(replica.shard()).stream().filter(node -> !wasRead(new Replica(replica.shard(), node)))
+                            .toList()));
             stage = Stage.KEYS;
             checkKeys(slots, shards, oneOfEachShard(replicas));
             if (report().unchecked().isEmpty()) askAll(replicas, replica -> new Question.Settle(job, replica.shard()));

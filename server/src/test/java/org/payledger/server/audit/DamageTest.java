@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,6 +146,19 @@ class DamageTest {
         }
         rows.forEach(row -> change(1, row.shard, store -> store.put(row.table, row.key, row.value)));
         assertClean();
+    }
+
+    @Test
+    void comparisonsRideOutAnElectionAndEachOther() {
+        rig.nodes.forEach(node -> node.refusals.set(4));
+        assertClean();
+        rig.nodes.stream().map(node -> CompletableFuture.supplyAsync(() -> {
+            Findings findings = node.findings(0);
+            RowComparison comparison = new RowComparison(node, node.peers, findings, List.of());
+            for (boolean ended = false; !ended;)
+                ended = comparison.advance(Duration.ZERO);
+            return findings.all().size() + comparison.uncompared().size();
+        }, Thread::startVirtualThread)).toList().forEach(troubles -> assertThat(troubles.join()).isZero());
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -46,6 +47,8 @@ final class Rig implements AutoCloseable {
         final Map<Place, byte[]> altered = new ConcurrentHashMap<>();
         final Peers peers = new Peers(this);
         final Set<Integer> halted = ConcurrentHashMap.newKeySet();
+        /** How many more requests for a view at a time it refuses. */
+        final AtomicInteger refusals = new AtomicInteger();
         volatile boolean down;
         private final Map<Integer, Findings> known = new ConcurrentHashMap<>();
         private final List<ReplacedRows> reads = new ArrayList<>();
@@ -74,6 +77,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public CompletableFuture<Boolean> viewAt(int shard, long timeMicros, Consumer<StoreView> receiver) {
+            if (refusals.getAndDecrement() > 0) return CompletableFuture.failedFuture(new Unchecked("it is behind"));
             CompletableFuture<Boolean> taken = new CompletableFuture<>();
             synchronized (ledger) {
                 boolean armed = ledger.replica(shard, number).cutAt(timeMicros, () -> {
