@@ -52,3 +52,10 @@ Refusing every connected account's charge that names only a key is the only rule
 It would also stop every platform that followed the manual. The rule chosen follows such a charge only if its amount is
 the payment's and nobody better has spoken. An unrelated account with the same key and the same amount can still confirm
 a payment whose own charge never sends any event.
+
+## What the random stories found
+
+They passed at first, and failed at story 3,809 of a longer run. A release and two refunds all had one amount, and the
+release's event came last. When the first refund failed, the second was taken for the release and was voided, which the
+ledger cannot undo. That order had been thought of, and dismissed as too unlikely. A refund that has been counted is now
+voided only if no other is known to be older.

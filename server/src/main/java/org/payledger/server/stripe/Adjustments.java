@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.payledger.ledger.model.Fact;
 import org.payledger.server.stripe.Adjustment.Nature;
@@ -26,7 +27,8 @@ final class Adjustments {
     private final Map<String, Nature> natures = new HashMap<>();
     private final String release;
 
-    Adjustments(ChargeState charge, List<Adjustment> all) {
+    /** @param sent the ids of those that the ledger may have counted */
+    Adjustments(ChargeState charge, List<Adjustment> all, Set<String> sent) {
         this.charge = charge;
         refunds = all.stream().filter(Adjustment::isRefund).toList();
         for (Adjustment refund : refunds) {
@@ -42,9 +44,12 @@ final class Adjustments {
             natures.merge(refund.id(), nature, (one, other) -> one.compareTo(other) >= 0 ? one : other);
         }
         // A capture releases at most once. Of two refunds that look alike, the release is the one that came first.
+        // Taking a counted refund back is final, so one that is known to have come later is never taken for it.
+        long first = refunds.stream().mapToLong(refund -> refund.origin().created()).min().orElse(0);
         release = refunds.stream()
                 .filter(refund -> natures.get(refund.id()) == Nature.RELEASE
-                        || (charge.restWasRefunded() && mayBeRelease(refund)))
+                        || (charge.restWasRefunded() && mayBeRelease(refund)
+                                && (refund.origin().created() == first || !sent.contains(refund.id()))))
                 .min(Comparator.comparing((Adjustment refund) -> natures.get(refund.id()) != Nature.RELEASE)
                         .thenComparingLong(refund -> refund.origin().created()))
                 .map(Adjustment::id).orElse("");

@@ -1,11 +1,17 @@
 package org.payledger.server.stripe;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentView;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.Adjustment.Origin;
 import org.payledger.server.stripe.Adjustments.Verdict;
@@ -88,6 +94,19 @@ final class ChargeFile {
         }
     }
 
+    /** Adds the reported refunds that only the ledger has, which need no delivering. */
+    void recall(List<PaymentView.Line> lines) {
+        Set<String> names = all().stream().flatMap(one -> Stream.of(one.id(), one.request())).collect(toSet());
+        lines.stream().filter(line -> line.reported() && line.fact().type().isRefund()).limit(MAX_ENTRIES)
+                .forEach(line -> {
+                    Fact fact = line.fact();
+                    String id = line.processorId().isEmpty() ? fact.id() : line.processorId();
+                    if (names.contains(id) || names.contains(fact.id())) return;
+                    entries.add(new Entry(new Adjustment(id, fact.type(), fact.amount(), state.currency(), 0, "", 0,
+                            new Origin(Nature.GENUINE, 0, "", "")), false, false));
+                });
+    }
+
     void learn(String refund, Nature nature) {
         change(one -> one.id().equals(refund) ? one.learning(new Origin(nature, 0, "", "")) : one);
     }
@@ -98,7 +117,8 @@ final class ChargeFile {
     }
 
     Adjustments adjustments() {
-        return new Adjustments(state, all());
+        return new Adjustments(state, all(),
+                entries.stream().filter(Entry::sent).map(entry -> entry.adjustment.id()).collect(toSet()));
     }
 
     List<Adjustment> all() {

@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.model.Anomaly;
@@ -11,6 +12,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -113,6 +115,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             }
         }
         if (file.name == null) return agrees;
+        if (file.lacksRefunds()) recallRefunds(file);
         if (file.lacksRefunds()) {
             api.refunds(file.id, file.account).ifPresent(page -> file.add(new Sighting(file.id, null,
                     ChargeState.UNKNOWN, page.path("data").valueStream()
@@ -125,6 +128,16 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                     .ifPresent(json -> file.learn(refund.id(), Nature.of(json)));
         }
         return agrees;
+    }
+
+    /** The ledger may have had refunds before the file was begun, as under an earlier release. */
+    private void recallRefunds(ChargeFile file) {
+        Optional<Tracked> payment = ledger.call(gateway -> {
+            TransactionId id = gateway.ids().parse(Ids.PAYMENT, file.payment);
+            return id == null ? CompletableFuture.completedFuture(Optional.<Tracked>empty()) : gateway.find(id);
+        }).join();
+        payment.map(Tracked::view).filter(view -> view.charge() == null || view.charge().id().equals(file.id))
+                .ifPresent(view -> file.recall(view.lines()));
     }
 
     private List<String> complaints(ChargeFile file) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +30,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Notice;
+import org.payledger.server.api.Notification;
 import org.payledger.server.api.TestNode;
 import org.payledger.server.http.Json;
 import tools.jackson.databind.node.ObjectNode;
@@ -126,6 +130,21 @@ class StripeTest {
         assertThat(rig.node.get("/v1/payments/" + id).json().required("refunds")).isEmpty();
         sale.refund(3_000);
         rig.push();
+        expect("succeeded 4000");
+    }
+
+    @Test
+    void aRefundThatWasCountedIsNotTakenForAReleaseThatIsLate() throws IOException {
+        restart(false, false);
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        Map<Boolean, List<Event>> late = rig.account.take().stream()
+                .collect(Collectors.partitioningBy(event -> event.getType().equals("refund.created")));
+        rig.send(late.getOrDefault(false, List.of()));
+        Refund failing = sale.refund(3_000);
+        sale.refund(3_000);
+        sale.finish(failing, false);
+        rig.push();
+        rig.send(late.getOrDefault(true, List.of()));
         expect("succeeded 4000");
     }
 
@@ -277,6 +296,18 @@ class StripeTest {
             rig.push();
         }
         expect("succeeded 9700");
+    }
+
+    @Test
+    void aRefundThatTheLedgerAlreadyHadExplainsItToo() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        var earlier = new Fact(Fact.Type.REFUND_SUCCEEDED, sale.refund(300).getId(), 300);
+        rig.account.take();
+        rig.background.call(new Notification(id, false, Notice.of(earlier))::deliver).join();
+        sale.refund(200);
+        rig.send(rig.account.take().reversed());
+        expect("succeeded 9500");
     }
 
     @ParameterizedTest
