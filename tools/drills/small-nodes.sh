@@ -2,7 +2,7 @@
 # Loads a local cluster whose nodes are each held to one core and the heap of a 4 GiB machine. The load gets the other
 # cores. Each further argument is the options of one `payledger bench`. Needs Linux.
 #
-#   [SHARDS=N] [TUNING='"gather_micros": 3000'] tools/drills/small-nodes.sh 12 '--rate 25000 --flash-sale 6000'
+#   [SHARDS=N] [TUNING='"packet_micros": 400'] tools/drills/small-nodes.sh 12 '--rate 25000 --flash-sale 6000'
 set -euo pipefail
 
 payledger=$(dirname "$0")/../../payledger

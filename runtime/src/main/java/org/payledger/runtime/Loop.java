@@ -67,6 +67,13 @@ public interface Loop extends Executor {
     /** Seeded so that no two processes share a sequence, but no good for secrets. Only the loop itself may use it. */
     RandomGenerator random();
 
+    /** A future that this loop completes after a delay. */
+    default CompletableFuture<Void> after(long delayNanos) {
+        var due = new CompletableFuture<Void>();
+        schedule(delayNanos, () -> due.complete(null));
+        return due;
+    }
+
     /** Runs a task at once if this is the loop's thread, and otherwise hands it over. */
     default void enter(Runnable task) {
         if (isCurrent()) {

@@ -8,7 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,15 +55,28 @@ final class ArchitectureTest {
     }
 
     @Test
-    void onlyTheNodeKnowsEveryPart() {
-        noClasses().that().resideInAPackage("org.payledger.server..").and().resideOutsideOfPackage("..server.node")
-                .should().dependOnClassesThat().resideInAPackage("..server.node").check(CODE);
+    void onlyTheProcessKnowsEveryPart() {
+        noClasses().that().resideInAPackage("org.payledger.server..").and()
+                .resideOutsideOfPackages("..server.process", "..server.node")
+                .should().dependOnClassesThat().resideInAnyPackage("..server.process", "..server.node").check(CODE);
+    }
+
+    @Test
+    void aNodeHasNoThreadClockOrChanceOfItsOwn() {
+        noClasses().that()
+                .resideInAnyPackage("..server.node", "..server.host", "..server.routing", "..server.cluster")
+                .should().dependOnClassesThat()
+                .belongToAnyOf(Thread.class, Executors.class, ThreadLocalRandom.class, LockSupport.class)
+                .orShould().callMethod(System.class, "nanoTime").orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould().callMethod(Instant.class, "now").orShould().callMethod(CompletableFuture.class, "get")
+                .check(CODE);
     }
 
     @Test
     void onlyAHostAndTheAuditSeeInsideAShard() {
         noClasses().that()
-                .resideOutsideOfPackages("..server.host", "..server.audit", "..server.backup", "..server.node")
+                .resideOutsideOfPackages("..server.host", "..server.audit", "..server.backup", "..server.process")
                 .should().dependOnClassesThat().resideInAnyPackage("..ledger.shard", "..ledger.store").check(CODE);
     }
 

@@ -2,54 +2,66 @@ package org.payledger.server.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ConsensusException;
+import org.payledger.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Background work that repeats on a thread of its own, so it may wait for things. After a failure it pauses and goes on. */
+/** Work that repeats on a loop. A round begins one period after the last has ended, or a second after a failure. */
 public final class Chore implements AutoCloseable {
+    /** What a round returns when it has nothing to wait for. */
+    public static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
     private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-    /** One round of the work. */
-    @FunctionalInterface
-    public interface Round {
-        void run() throws IOException;
-    }
-
-    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Loop loop;
+    private final String purpose;
+    private final Duration period;
+    private final Supplier<CompletableFuture<?>> round;
+    private volatile boolean closed;
 
     /** Starts the first round after one period. The purpose is a phrase that can follow "Could not". */
-    public Chore(String purpose, Duration period, Round round) {
-        Thread.ofPlatform().daemon().name(purpose).start(() -> {
-            for (Duration pause = period; isOpenAfter(pause);) {
-                try {
-                    round.run();
-                    pause = period;
-                } catch (IOException | CompletionException e) {
-                    LOG.warn("Could not {}: {}", purpose, e.getMessage());
-                    pause = PAUSE_AFTER_FAILURE;
-                } catch (RuntimeException e) {
-                    LOG.error("Could not {}", purpose, e);
-                    pause = PAUSE_AFTER_FAILURE;
-                }
-            }
+    public Chore(Loop loop, String purpose, Duration period, Supplier<CompletableFuture<?>> round) {
+        this.loop = loop;
+        this.purpose = purpose;
+        this.period = period;
+        this.round = round;
+        loop.schedule(period.toNanos(), this::run);
+    }
+
+    /** A chore whose rounds wait for nothing. */
+    public static Chore of(Loop loop, String purpose, Duration period, Runnable round) {
+        return new Chore(loop, purpose, period, () -> {
+            round.run();
+            return DONE;
         });
     }
 
-    /** Starts no more rounds. One that is running is not waited for. */
+    /** Starts no more rounds. One that is running is not waited for. Any thread may call it. */
     @Override
     public void close() {
-        closed.countDown();
+        closed = true;
     }
 
-    private boolean isOpenAfter(Duration pause) {
-        try {
-            return !closed.await(pause.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException _) {
-            return false;
+    private void run() {
+        if (!closed)
+            DONE.thenCompose(_ -> round.get().thenApply(_ -> true)).whenComplete((_, failure) -> ended(failure));
+    }
+
+    private void ended(@Nullable Throwable failure) {
+        loop.schedule((failure == null ? period : PAUSE_AFTER_FAILURE).toNanos(), this::run);
+        if (failure == null || closed) return;
+        Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+        if (cause instanceof IOException || cause instanceof CompletionException
+                || cause instanceof ConsensusException) {
+            LOG.warn("Could not {}: {}", purpose, cause.getMessage());
+        } else {
+            LOG.error("Could not {}", purpose, cause);
         }
     }
 }

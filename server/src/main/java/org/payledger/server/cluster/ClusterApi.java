@@ -2,6 +2,7 @@ package org.payledger.server.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.net.Address;
+import org.payledger.runtime.Loop;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.http.Fields;
 import org.payledger.server.http.Lane;
@@ -24,13 +26,13 @@ public final class ClusterApi {
     private static final long EXCEPTIONS_WAIT_MILLIS = 1_000;
     private static final int MAX_ZONE_LENGTH = 64;
 
-    private final Steward.Context node;
+    private final ClusterContext node;
     private final Census census;
     private final BackgroundGateway gateway;
     private @Nullable CompletableFuture<ClusterStatus> nextSurvey;
     private CompletableFuture<?> lastSurvey = CompletableFuture.completedFuture(true);
 
-    public ClusterApi(Steward.Context node, Census census, BackgroundGateway gateway) {
+    public ClusterApi(ClusterContext node, Census census, BackgroundGateway gateway) {
         this.node = node;
         this.census = census;
         this.gateway = gateway;
@@ -51,7 +53,7 @@ public final class ClusterApi {
     /** Requests share a survey, but only one that begins after they arrived, so that none is told of an earlier state. */
     private synchronized CompletableFuture<ClusterStatus> status() {
         if (nextSurvey == null) {
-            nextSurvey = lastSurvey.handle((_, _) -> true).thenComposeAsync(_ -> survey(), Thread::startVirtualThread);
+            nextSurvey = lastSurvey.handle((_, _) -> true).thenComposeAsync(_ -> survey(), node.loop());
             lastSurvey = nextSurvey;
         }
         return nextSurvey;
@@ -65,16 +67,18 @@ public final class ClusterApi {
         long clockMicros = node.gossip().clockMicros();
         var exceptions = openExceptions(map);
         return census.survey(map.present().stream().map(Member::id).toList())
-                .thenCompose(reports -> exceptions.handleAsync(
-                        (open, _) -> ClusterStatus.of(map, census.own(), clockMicros, reports, open),
-                        Thread::startVirtualThread));
+                .thenCompose(reports -> exceptions.thenCompose(open -> node.loop().offload(Loop.Workers.BACKGROUND,
+                        () -> ClusterStatus.of(map, census.own(), clockMicros, reports, open.orElse(null)))));
     }
 
-    private CompletableFuture<Long> openExceptions(ClusterMap map) {
+    /** Empty if some shard does not answer in time. */
+    private CompletableFuture<Optional<Long>> openExceptions(ClusterMap map) {
         return gateway.call(ledger -> IntStream.range(0, map.slots().shards())
                 .mapToObj(shard -> ledger.status(shard).thenApply(ClusterApi::openExceptions))
                 .reduce(CompletableFuture.completedFuture(0L), (sum, next) -> sum.thenCombine(next, Long::sum)))
-                .orTimeout(EXCEPTIONS_WAIT_MILLIS, MILLISECONDS);
+                .handle((sum, _) -> Optional.ofNullable(sum))
+                .applyToEither(node.loop().after(MILLISECONDS.toNanos(EXCEPTIONS_WAIT_MILLIS))
+                        .thenApply(_ -> Optional.empty()), Function.identity());
     }
 
     private static long openExceptions(ShardStatus shard) {

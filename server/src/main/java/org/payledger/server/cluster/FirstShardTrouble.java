@@ -6,24 +6,27 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.runtime.Loop;
 
 /** Asks the nodes of shard 0 why it does not serve, at most once a second however many want to know. Thread-safe. */
 public final class FirstShardTrouble implements Supplier<CompletableFuture<String>> {
+    private final Loop loop;
     private final Maps maps;
     private final Census census;
     private @Nullable CompletableFuture<String> latest;
     private long askedNanos;
 
-    public FirstShardTrouble(Maps maps, Census census) {
+    public FirstShardTrouble(Loop loop, Maps maps, Census census) {
+        this.loop = loop;
         this.maps = maps;
         this.census = census;
     }
 
     @Override
     public synchronized CompletableFuture<String> get() {
-        if (latest == null || (latest.isDone() && System.nanoTime() - askedNanos > SECONDS.toNanos(1))) {
+        if (latest == null || (latest.isDone() && loop.nanoTime() - askedNanos > SECONDS.toNanos(1))) {
             ClusterMap map = maps.current();
-            askedNanos = System.nanoTime();
+            askedNanos = loop.nanoTime();
             latest = census.survey(map.holdersOf(0)).thenApply(reports -> describe(map, reports));
         }
         return latest;

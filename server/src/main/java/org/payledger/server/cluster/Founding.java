@@ -1,6 +1,7 @@
 package org.payledger.server.cluster;
 
-import java.io.IOException;
+import static org.payledger.server.cluster.Chore.DONE;
+
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -14,29 +15,31 @@ import org.payledger.server.host.Hosts;
  * This node's part in starting the shards that are added to a running cluster. The map names all the founders at once
  * and each writes the same first record, so a shard can do without any one of them from the start. The last founder is
  * listed as joining until the shard's leader has seen all of them catch up, and only then is the shard given slots.
- * One thread at a time calls it.
+ * It belongs to the cluster's loop.
  */
 final class Founding {
     /** Every node of a starting cluster asks shard 0, which must not be swamped while it elects. */
     private static final long RETRY_NANOS_PER_SHARD = Duration.ofMillis(30).toNanos();
 
-    private final Steward.Context node;
+    private final ClusterContext node;
     private final Hosts hosts;
+    private final IntConsumer open;
     private final BitSet opened = new BitSet();
     /** The latest map at some time in this process's life. No earlier process opened a shard that it had not founded. */
     private @Nullable CompletableFuture<ClusterMap> early;
-    private volatile long retryNanos;
+    private long retryNanos;
 
-    Founding(Steward.Context node, Hosts hosts) {
+    Founding(ClusterContext node, Hosts hosts, IntConsumer open) {
         this.node = node;
         this.hosts = hosts;
+        this.open = open;
     }
 
     /** Finds out, without waiting, which shards are older than this process. */
     void prepare() {
-        if (early == null || (early.isCompletedExceptionally() && System.nanoTime() - retryNanos > 0)) {
-            early = node.register().latest().whenComplete((_, _) -> retryNanos = System.nanoTime()
-                    + RETRY_NANOS_PER_SHARD * node.maps().current().placements().size());
+        if (early == null || (early.isCompletedExceptionally() && node.loop().nanoTime() - retryNanos > 0)) {
+            early = node.register().latest().whenComplete((_, _) -> retryNanos = node.loop().nanoTime()
+                    + RETRY_NANOS_PER_SHARD * node.map().placements().size());
         }
     }
 
@@ -44,18 +47,19 @@ final class Founding {
         opened.set(shard);
     }
 
-    /** Does what the map asks of this node. Returns false if something has to wait for a peer. */
-    boolean advance(ClusterMap map, IntConsumer open) throws IOException {
-        if (!withFounders(map).equals(map)) node.register().change(this::withFounders).join();
-        if (!toFound(map).isEmpty()) {
-            // An emptied disk brings back an old map, in which a shard that now holds money may be new.
-            ClusterMap latest = node.register().latest().join();
-            for (int shard : toFound(latest)) {
-                hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard)).join();
-                open.accept(shard);
-            }
-        }
-        return unfounded(map).isEmpty();
+    /** Does what the map asks of this node. Completes with false if something has to wait for a peer. */
+    CompletableFuture<Boolean> advance(ClusterMap map) {
+        CompletableFuture<?> named = withFounders(map).equals(map) ? DONE : node.register().change(this::withFounders);
+        // An emptied disk brings back an old map, in which a shard that now holds money may be new.
+        return named.thenCompose(_ -> toFound(map).isEmpty() ? DONE : node.register().latest().thenCompose(this::found))
+                .thenApply(_ -> unfounded(map).isEmpty());
+    }
+
+    private CompletableFuture<Void> found(ClusterMap latest) {
+        return CompletableFuture.allOf(toFound(latest).stream()
+                .map(shard -> hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard))
+                        .thenRunAsync(() -> open.accept(shard), node.loop()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Founders cannot change until their shard has a leader, so none is named while one of them is silent. */

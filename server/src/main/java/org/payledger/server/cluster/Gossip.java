@@ -1,6 +1,7 @@
 package org.payledger.server.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
+import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Question.Pong;
 import org.payledger.server.cluster.Question.Reports;
 
@@ -24,13 +26,13 @@ import org.payledger.server.cluster.Question.Reports;
  * map changes, so a change reaches everyone in a logarithmic number of hops. Its queries are thread-safe.
  */
 public final class Gossip {
-    private static final long TICK_MILLIS = 100;
+    private static final Duration TICK = Duration.ofMillis(100);
     private static final int TICKS_PER_PING = 5;
     private static final long TIMEOUT_MILLIS = 2_000;
     private static final long IN_TOUCH_NANOS = MILLISECONDS.toNanos(10_000);
 
-    private static final class Contact {
-        private volatile long heardNanos = System.nanoTime();
+    private final class Contact {
+        private volatile long heardNanos = loop.nanoTime();
         private volatile boolean answering;
         private volatile boolean asked;
         private volatile boolean warm;
@@ -40,26 +42,30 @@ public final class Gossip {
     }
 
     private final Network network;
+    private final Loop loop;
     private final Maps maps;
     private final MedianClock clock;
-    private final Warmth warmth = Warmth.ofThisProcess();
+    private final Warmth warmth;
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
     private final AtomicBoolean fetching = new AtomicBoolean();
     private volatile List<Integer> neighbours = List.of();
     private volatile List<Integer> witnesses = List.of();
-    private volatile long heardNanos = System.nanoTime() - IN_TOUCH_NANOS;
+    private volatile long heardNanos;
     private List<Integer> distant = List.of();
     private long mapVersion;
     private long ticks;
 
-    public Gossip(Network network, Maps maps, MedianClock clock) {
+    public Gossip(Network network, Loop loop, Maps maps, MedianClock clock, LongSupplier compilingMillis) {
         this.network = network;
         this.maps = maps;
         this.clock = clock;
+        this.loop = loop;
+        warmth = new Warmth(() -> NANOSECONDS.toMillis(loop.nanoTime()), compilingMillis);
+        heardNanos = loop.nanoTime() - IN_TOUCH_NANOS;
     }
 
-    /** Starts to ping and to answer. The executor must have one thread. */
-    public void start(ScheduledExecutorService executor, Supplier<List<Integer>> fitToLead, Census census) {
+    /** Starts to ping and to answer. */
+    public void start(Supplier<List<Integer>> fitToLead, Census census) {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get(), warmth.isWarm()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
@@ -77,8 +83,9 @@ public final class Gossip {
                         .thenAccept(reports -> responder.reply(Codec.of(Reports.class).encode(new Reports(reports))));
             }
         });
-        maps.onChange(() -> executor.execute(this::followMap));
-        executor.scheduleWithFixedDelay(() -> tick(!fitToLead.get().isEmpty()), 0, TICK_MILLIS, MILLISECONDS);
+        maps.onChange(() -> loop.execute(this::followMap));
+        loop.execute(this::followMap);
+        Chore.of(loop, "gossip", TICK, () -> tick(!fitToLead.get().isEmpty()));
     }
 
     /** The median time of this node and those that it is in touch with, or its own while too few have answered. */
@@ -88,7 +95,7 @@ public final class Gossip {
 
     /** Whether some node has answered lately, if there is any other. */
     public boolean isInTouch() {
-        return System.nanoTime() - heardNanos < IN_TOUCH_NANOS || maps.current().present().size() == 1;
+        return loop.nanoTime() - heardNanos < IN_TOUCH_NANOS || maps.current().present().size() == 1;
     }
 
     /** Whether a neighbour answered its last ping. */
@@ -122,7 +129,7 @@ public final class Gossip {
     /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */
     boolean takeSilence(int node, Duration silence) {
         Contact contact = contact(node);
-        long now = System.nanoTime();
+        long now = loop.nanoTime();
         if (contact.answering || now - contact.heardNanos < silence.toNanos()) return false;
         contact.heardNanos = now;
         return true;
@@ -173,7 +180,7 @@ public final class Gossip {
         clock.heard(node, pong.clockMicros());
         contact.fitToLead = pong.fitToLead();
         contact.warm = pong.warm();
-        contact.heardNanos = System.nanoTime();
+        contact.heardNanos = loop.nanoTime();
         heardNanos = contact.heardNanos;
         fetchIfLater(node, pong.mapVersion());
         // A node cannot fetch from one that its own map does not list.

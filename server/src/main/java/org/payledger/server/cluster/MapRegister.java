@@ -1,24 +1,36 @@
 package org.payledger.server.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Register;
+import org.payledger.runtime.Loop;
+import org.payledger.runtime.Loop.Workers;
 import org.payledger.server.routing.BackgroundGateway;
 
-/** The cluster map's one true copy, in a register on shard 0. Any node may change it. Thread-safe. */
+/**
+ * The cluster map's one true copy, in a register on shard 0. Any node may change it. Any thread may call it, and
+ * futures complete on the background gateway's loop.
+ */
 public final class MapRegister {
     private static final long FIRST_BACK_OFF_MILLIS = 20;
     private static final long MAX_BACK_OFF_MILLIS = 10_000;
 
+    /** @param next the changed map, encoded; null if the change made no difference */
+    private record Proposal(ClusterMap old, byte @Nullable [] next) {}
+
     private final BackgroundGateway gateway;
+    private final Loop loop;
     private final Maps maps;
     /** A restored ledger holds the register of the cluster that it came from, so each cluster has its own. */
     private final String name;
 
-    public MapRegister(BackgroundGateway gateway, Maps maps) {
+    public MapRegister(BackgroundGateway gateway, Loop loop, Maps maps) {
         this.gateway = gateway;
+        this.loop = loop;
         this.maps = maps;
         name = "cluster/" + maps.current().cluster();
     }
@@ -28,30 +40,35 @@ public final class MapRegister {
         return change(map -> map);
     }
 
-    /** Applies a change to the latest map, again if another change came between, and returns the result. */
+    /**
+     * Applies a change to the latest map, again if another change came between, and returns the result. The change runs
+     * on a worker, since planning a large cluster takes too long for a loop.
+     */
     public CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change) {
         return change(change, FIRST_BACK_OFF_MILLIS);
     }
 
     /** Without the pauses, n nodes that start together would each read and write the whole map up to n times. */
     private CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change, long backOffMillis) {
-        return gateway.call(ledger -> ledger.register(name)).thenComposeAsync(register -> {
-            ClusterMap old = adopt(register);
-            ClusterMap changed = change.apply(old);
-            if (changed.equals(old)) return CompletableFuture.completedFuture(old);
-            byte[] next = ClusterMap.CODEC.encode(changed.published());
-            return gateway.call(ledger -> ledger.compareAndSet(name, register.version(), next)).thenCompose(
-                    set -> set.map(this::adopt).map(CompletableFuture::completedFuture)
-                            .orElseGet(() -> pause(backOffMillis)
-                                    .thenCompose(
-                                            _ -> change(change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)))));
-        }, Thread::startVirtualThread);
+        return gateway.call(ledger -> ledger.register(name)).thenCompose(register -> loop
+                .offload(Workers.BACKGROUND, () -> propose(adopt(register), change)).thenCompose(proposal -> {
+                    byte[] next = proposal.next();
+                    if (next == null) return completedFuture(proposal.old());
+                    return gateway.gateway().compareAndSet(name, register.version(), next)
+                            .thenCompose(set -> set.isPresent()
+                                    ? loop.offload(Workers.BACKGROUND, () -> adopt(set.get()))
+                                    : changeLater(change, backOffMillis));
+                }));
     }
 
-    private static CompletableFuture<Boolean> pause(long mostMillis) {
-        return new CompletableFuture<Boolean>().completeOnTimeout(true,
-                ThreadLocalRandom.current().nextLong(mostMillis),
-                TimeUnit.MILLISECONDS);
+    private CompletableFuture<ClusterMap> changeLater(UnaryOperator<ClusterMap> change, long backOffMillis) {
+        return loop.after(MILLISECONDS.toNanos(loop.random().nextLong(backOffMillis)))
+                .thenCompose(_ -> change(change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)));
+    }
+
+    private static Proposal propose(ClusterMap old, UnaryOperator<ClusterMap> change) {
+        ClusterMap changed = change.apply(old);
+        return new Proposal(old, changed.equals(old) ? null : ClusterMap.CODEC.encode(changed.published()));
     }
 
     /** The register is unset until the first change, and may be behind after an operator has forced a quorum. */

@@ -1,7 +1,5 @@
 package org.payledger.server.cluster;
 
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,12 +26,6 @@ final class Warmth {
         startMillis = millis.getAsLong();
         windowMillis = startMillis;
         compiledMillis = compilingMillis.getAsLong();
-    }
-
-    static Warmth ofThisProcess() {
-        var compiler = ManagementFactory.getCompilationMXBean();
-        return new Warmth(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-                compiler == null ? () -> 0 : compiler::getTotalCompilationTime);
     }
 
     /**

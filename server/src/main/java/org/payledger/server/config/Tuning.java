@@ -2,48 +2,42 @@ package org.payledger.server.config;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Optional settings. Each method gives a setting or its default, which follows the JVM's cores and heap. */
-public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer httpThreads, @Nullable Integer peerThreads,
+// A file that 0.3.0 read may have these settings, which no longer mean anything.
+@JsonIgnoreProperties({"http_threads", "peer_threads", "gather_micros"})
+public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         @Nullable Integer electionTimeoutMs, @Nullable Integer checkpointLogMb, @Nullable Integer rebuildAfterSeconds,
-        @Nullable Integer stopDelaySeconds, @Nullable Integer gatherMicros, @Nullable String witnessDirectory) {
-    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
+        @Nullable Integer stopDelaySeconds, @Nullable Integer packetMicros, @Nullable String witnessDirectory) {
+    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int GATHER_MICROS = 3000;
+    private static final int PACKET_MICROS = 400;
+    private static final int MOST_LOOPS = 128;
 
     public Tuning {
         atLeast("store_memory_mb", storeMemoryMb, 16);
-        atLeast("http_threads", httpThreads, 1);
-        atLeast("peer_threads", peerThreads, 1);
+        atLeast("loops", loops, 1);
         atLeast("election_timeout_ms", electionTimeoutMs, 50);
         atLeast("checkpoint_log_mb", checkpointLogMb, 1);
         atLeast("rebuild_after_seconds", rebuildAfterSeconds, 1);
         atLeast("stop_delay_seconds", stopDelaySeconds, 0);
-        atLeast("gather_micros", gatherMicros, 0);
+        atLeast("packet_micros", packetMicros, 0);
     }
 
     public long storeMemoryBytes() {
         return storeMemoryMb == null ? Runtime.getRuntime().maxMemory() / 3 : (long) storeMemoryMb << 20;
     }
 
-    /** Fewer loops make larger batches, and the shards need cores too. */
-    public int httpLoops() {
-        return requireNonNullElse(httpThreads, Math.ceilDiv(CORES, 2));
+    public int loopCount() {
+        return Math.min(MOST_LOOPS, requireNonNullElse(loops, CORES));
     }
 
-    public int peerLoops() {
-        return requireNonNullElse(peerThreads, Math.clamp(CORES / 8, 1, 4));
-    }
-
-    /** The least time for which a busy node lets work gather into batches. A small machine gains more than it loses. */
-    public Duration shortestGather() {
-        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, Math.max(1000, GATHER_MICROS / CORES)));
-    }
-
-    public Duration longestGather() {
-        return Duration.ofNanos(1000L * requireNonNullElse(gatherMicros, GATHER_MICROS));
+    /** What each write to a peer takes from its loop's budget of time. */
+    public Duration perPacket() {
+        return Duration.ofNanos(1000L * requireNonNullElse(packetMicros, PACKET_MICROS));
     }
 
     /** With few cores, a packet to a follower costs a leader more than a second chance at a quick answer gains. */

@@ -11,13 +11,13 @@ import org.payledger.server.routing.Layout;
 import org.payledger.server.routing.Routing;
 
 /** Gives routing what it needs of the latest cluster map. Thread-safe. */
-final class MapChart implements Routing.Chart {
+public final class MapChart implements Routing.Chart {
     private record Drawn(long version, Layout layout) {}
 
     private final Maps maps;
     private volatile Drawn drawn;
 
-    MapChart(Maps maps) {
+    public MapChart(Maps maps) {
         this.maps = maps;
         drawn = draw(maps.current());
     }

@@ -1,2 +1,2 @@
-/** Puts one node together from its parts, and starts and stops them in the right order. */
+/** Joins replicas, routing and the cluster map into one node, which has no thread, clock or socket of its own. */
 package org.payledger.server.node;

@@ -2,105 +2,74 @@ package org.payledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.payledger.net.CallFailed;
-import org.payledger.net.Lane;
-import org.payledger.net.Network;
-import org.payledger.net.Service;
-import org.payledger.server.LocalNetwork;
+import org.payledger.net.Message;
+import org.payledger.runtime.Loop;
+import org.payledger.simulator.SimulatedProcess;
+import org.payledger.simulator.Simulation;
 
-/** A large cluster in one process, with every tenth node dead. */
-@Timeout(120)
+/** A large simulated cluster, with every tenth node dead. */
 class GossipTest {
     private static final int NODES = Integer.getInteger("payledger.gossip.nodes", 150);
     private static final ClusterMap FIRST = Clusters.founded(NODES, 3, NODES / 3, 3);
     private static final int FINGERS = 32 - Integer.numberOfLeadingZeros(NODES);
     private static final int MAP_BYTES = ClusterMap.CODEC.encode(FIRST).length;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    private final Map<LocalNetwork.Endpoint, Network.Handler> handlers = new ConcurrentHashMap<>();
-    private final AtomicInteger mapsSent = new AtomicInteger();
-    private final List<Peer> peers = new ArrayList<>();
+    private record Peer(Loop loop, Maps maps, Census census) {}
 
-    private final class Peer extends LocalNetwork {
-        private final Maps maps = new Maps(FIRST);
-        private final Set<Integer> called = ConcurrentHashMap.newKeySet();
-        private final Census census;
+    private final Simulation simulation = new Simulation(1);
+    private final List<Set<Integer>> called = IntStream.range(0, NODES).<Set<Integer>>mapToObj(_ -> new HashSet<>())
+            .toList();
+    private final List<Peer> peers = live().stream().map(this::start).toList();
+    private int mapsSent;
 
-        Peer(int id) {
-            super(id, handlers);
-            census = new Census(this, () -> Clusters.report(id, 0, List.of()));
-        }
-
-        @Override
-        public CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request,
-                long timeoutMillis) {
-            called.add(node);
-            count(request);
-            var answer = new CompletableFuture<byte[]>();
-            Handler handler = handlerOf(node, service);
-            if (handler == null)
-                return CompletableFuture.failedFuture(new CallFailed(CallFailed.Reason.UNREACHABLE, "dead"));
-            thread.execute(() -> handler.handle(self(), request, responder(reply -> {
-                count(reply);
-                answer.complete(reply);
-            }, why -> answer.completeExceptionally(new CallFailed(CallFailed.Reason.REFUSED, why)))));
-            return answer;
-        }
-    }
-
-    @BeforeEach
-    void start() {
-        IntStream.range(0, NODES).filter(GossipTest::isLive).forEach(id -> {
-            var peer = new Peer(id);
-            peers.add(peer);
-            new Gossip(peer, peer.maps, new MedianClock(id, () -> 0, System::nanoTime)).start(thread, List::of,
-                    peer.census);
+    GossipTest() {
+        simulation.network().lose(message -> {
+            if (message.kind() == Message.Kind.REQUEST) called.get(message.from()).add(message.to());
+            if (message.payload().length >= MAP_BYTES) mapsSent++;
+            return false;
         });
     }
 
-    @AfterEach
-    void stop() {
-        thread.shutdownNow();
-    }
-
     @Test
-    void aChangeReachesEveryNodeThoughEachCallsOnlyAFew() throws InterruptedException {
-        peers.getLast().maps.offer(FIRST.published());
-        while (peers.stream().anyMatch(peer -> peer.maps.current().version() == FIRST.version()))
-            Thread.sleep(20);
-        assertThat(peers)
-                .allSatisfy(peer -> assertThat(peer.called).hasSizeLessThanOrEqualTo(FINGERS + FIRST.replicas()));
-        assertThat(mapsSent.get()).isBetween(peers.size() - 1, 2 * peers.size());
+    void aChangeReachesEveryNodeThoughEachCallsOnlyAFew() {
+        simulation.scheduler().runFor(Duration.ofSeconds(1));
+        peers.getLast().maps().offer(FIRST.published());
+        assertThat(simulation.scheduler().runUntil(
+                () -> peers.stream().noneMatch(peer -> peer.maps().current().version() == FIRST.version()), PATIENCE))
+                .isTrue();
+
+        assertThat(called).allSatisfy(nodes -> assertThat(nodes).hasSizeLessThanOrEqualTo(FINGERS + FIRST.replicas()));
+        assertThat(mapsSent).isBetween(peers.size() - 1, 2 * peers.size());
     }
 
     @Test
     void aSurveyFindsEveryLiveNodeThroughDeputies() {
         Peer asking = peers.getFirst();
-        List<NodeReport> reports = asking.census.survey(IntStream.range(0, NODES).boxed().toList()).join();
-        assertThat(reports).extracting(NodeReport::node).containsExactlyInAnyOrderElementsOf(
-                IntStream.range(0, NODES).filter(GossipTest::isLive).boxed().toList());
-        assertThat(asking.called).hasSizeLessThan(NODES / 4);
+        List<NodeReport> reports = simulation.await(asking.loop(), PATIENCE,
+                () -> asking.census().survey(IntStream.range(0, NODES).boxed().toList()));
+
+        assertThat(reports).extracting(NodeReport::node).containsExactlyInAnyOrderElementsOf(live());
+        assertThat(called.get(live().getFirst())).hasSizeLessThan(NODES / 4);
     }
 
-    private void count(byte[] message) {
-        if (message.length >= MAP_BYTES) mapsSent.incrementAndGet();
+    private Peer start(int node) {
+        SimulatedProcess process = simulation.machine(node).start(1);
+        Loop loop = process.loops().first();
+        var peer = new Peer(loop, new Maps(FIRST),
+                new Census(process.network(), () -> Clusters.report(node, 0, List.of())));
+        new Gossip(process.network(), loop, peer.maps(), new MedianClock(node, () -> 0, loop::nanoTime), () -> 0)
+                .start(List::of, peer.census());
+        return peer;
     }
 
-    private static boolean isLive(int node) {
-        return node % 10 != 0;
+    private static List<Integer> live() {
+        return IntStream.range(0, NODES).filter(node -> node % 10 != 0).boxed().toList();
     }
 }

@@ -41,7 +41,7 @@ class NodeConfigTest {
             "node": 0        | "node": 0, "nod": 1                       | nod: no such setting
             "node": 0        | "node": 0, "node": 1                      | repeats a field, at line 1
             "node": 0        | "node": "whsec_hush"                      | node: missing, null or of the wrong type
-            "node": 0        | "node": 0, "tuning": {"http_threads": 0}  | http_threads must be at least 1
+            "node": 0        | "node": 0, "tuning": {"loops": 0}         | loops must be at least 1
             "node": 0        | "node": 0, "tls": {"key": "k"}            | tls.authority: missing
             "node": 0        | "node": 0, "healing": {"url": "https://a:hush @b"}   | healing.url: missing, null or
             "node": 0        | "node": 0, "healing": {"url": "https://a:1/hush@b"}  | with no user

@@ -17,7 +17,7 @@ import org.payledger.server.cluster.Member;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.node.PidFile;
+import org.payledger.server.process.PidFile;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;

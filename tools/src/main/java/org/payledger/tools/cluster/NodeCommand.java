@@ -6,7 +6,7 @@ import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.node.Node;
+import org.payledger.server.process.Server;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.tools.cli.CommandFailure;
 import org.slf4j.LoggerFactory;
@@ -30,12 +30,12 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         System.setProperty("logback.configurationFile", "logback-node.xml");
         Thread.setDefaultUncaughtExceptionHandler(
-                (thread, failure) -> LoggerFactory.getLogger(Node.class).error("Thread {} failed", thread.getName(),
+                (thread, failure) -> LoggerFactory.getLogger(Server.class).error("Thread {} failed", thread.getName(),
                         failure));
         var directory = new NodeDirectory(dir);
         directory.sync();
         try {
-            Node node = new Node(directory);
+            Server node = new Server(directory);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, directory), "stop"));
         } catch (BindException e) {
             throw new CommandFailure(
@@ -49,12 +49,12 @@ public final class NodeCommand implements Callable<Integer> {
         return AS_IF_BY_SIGTERM;
     }
 
-    private void stop(Node node, NodeDirectory directory) {
+    private void stop(Server node, NodeDirectory directory) {
         node.close();
         try {
             if (orphaned) new TemporaryCluster(directory.root().resolve("..").normalize()).removeIfIdle();
         } catch (IOException e) {
-            LoggerFactory.getLogger(Node.class).warn("Could not delete the temporary cluster", e);
+            LoggerFactory.getLogger(Server.class).warn("Could not delete the temporary cluster", e);
         }
     }
 }

@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.payledger.server.node.PidFile;
+import org.payledger.server.process.PidFile;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
 

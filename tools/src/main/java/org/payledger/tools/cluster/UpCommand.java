@@ -17,7 +17,7 @@ import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.config.ConfigFiles;
-import org.payledger.server.node.PidFile;
+import org.payledger.server.process.PidFile;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.demo.Demo;
 import picocli.CommandLine.Command;

@@ -25,7 +25,7 @@ import org.payledger.net.NettySockets;
 import org.payledger.net.Service;
 import org.payledger.net.Tls;
 import org.payledger.server.cluster.Member;
-import org.payledger.server.node.PeerDirectory;
+import org.payledger.server.process.PeerDirectory;
 
 /** Mutual TLS with the certificates that {@code init} makes. Both ends always hold the peer secret. */
 class AuthorityTest {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.NewAccount;
-import org.payledger.server.node.PidFile;
+import org.payledger.server.process.PidFile;
 import org.payledger.tools.Main;
 
 @Timeout(180)

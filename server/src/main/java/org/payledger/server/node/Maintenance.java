@@ -5,37 +5,38 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
+import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
-import org.payledger.server.routing.BackgroundGateway;
 
 /** The timed work of this node's replicas: the ledger's own on leaders, and checkpoints when the log grows slowly. */
-final class Upkeep implements AutoCloseable {
+final class Maintenance implements AutoCloseable {
     private static final Duration JANITOR_PERIOD = Duration.ofSeconds(1);
     /** Expired keys leave the disk only at a checkpoint. */
     private static final Duration CHECKPOINT_PERIOD = Duration.ofMinutes(10);
 
     private final Hosts hosts;
-    private final BackgroundGateway background;
+    private final Gateway gateway;
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     private final Chore sweeping;
     private final Chore checkpointing;
 
-    Upkeep(Hosts hosts, BackgroundGateway background) {
+    Maintenance(Loop loop, Hosts hosts, Gateway gateway) {
         this.hosts = hosts;
-        this.background = background;
-        sweeping = new Chore("run the janitors", JANITOR_PERIOD, () -> background.thread().execute(this::sweep));
-        checkpointing = new Chore("take a checkpoint", CHECKPOINT_PERIOD,
-                () -> checkpoint().exceptionally(_ -> null).join());
+        this.gateway = gateway;
+        sweeping = Chore.of(loop, "run the janitors", JANITOR_PERIOD, this::sweep);
+        checkpointing = new Chore(loop, "take a checkpoint", CHECKPOINT_PERIOD,
+                () -> checkpoint().exceptionally(_ -> null));
     }
 
     /** Checkpoints every replica that is caught up. */
     CompletableFuture<Void> checkpoint() {
         return CompletableFuture
                 .allOf(hosts.all().stream().map(ShardHost::replica).filter(replica -> replica.status().caughtUp())
-                        .map(replica -> replica.checkpoint()).toArray(CompletableFuture[]::new));
+                        .map(replica -> replica.checkpoint()).toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
@@ -47,9 +48,8 @@ final class Upkeep implements AutoCloseable {
     private void sweep() {
         for (ShardHost host : hosts.all()) {
             ReplicaStatus status = host.replica().status();
-            if (status.phase() == ReplicaStatus.Phase.LEADING && host.number() < background.gateway().shards()) {
-                Janitor janitor = janitors.computeIfAbsent(host.number(),
-                        shard -> new Janitor(background.gateway(), shard));
+            if (status.phase() == ReplicaStatus.Phase.LEADING && host.number() < gateway.shards()) {
+                Janitor janitor = janitors.computeIfAbsent(host.number(), shard -> new Janitor(gateway, shard));
                 janitor.noteForcedQuorums(status.forcedQuorums());
                 janitor.run();
             }

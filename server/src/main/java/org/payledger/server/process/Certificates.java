@@ -1,4 +1,4 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

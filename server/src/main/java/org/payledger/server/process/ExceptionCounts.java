@@ -1,4 +1,4 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
-import org.payledger.server.routing.BackgroundGateway;
 
 /** Publishes the open exceptions of the shards that this node leads, so that the sum over nodes is the cluster's. */
 final class ExceptionCounts implements AutoCloseable {
@@ -20,17 +21,17 @@ final class ExceptionCounts implements AutoCloseable {
     private final Map<Integer, List<Long>> byShard = new ConcurrentHashMap<>();
     private final Chore counting;
 
-    ExceptionCounts(Hosts hosts, BackgroundGateway ledger, MeterRegistry registry) {
+    ExceptionCounts(Loop loop, Hosts hosts, Gateway gateway, MeterRegistry registry) {
         for (Anomaly.Kind kind : Anomaly.Kind.values()) {
             Gauge.builder("payledger.exceptions.open",
                     () -> byShard.values().stream().mapToLong(counts -> counts.get(kind.ordinal())).sum())
                     .description("Open exceptions on the shards that this node leads")
                     .tag("kind", kind.name().toLowerCase(Locale.ROOT)).register(registry);
         }
-        counting = new Chore("count exceptions", PERIOD, () -> {
+        counting = Chore.of(loop, "count exceptions", PERIOD, () -> {
             List<Integer> led = hosts.all().stream().filter(ShardHost::leads).map(ShardHost::number).toList();
             byShard.keySet().retainAll(led);
-            led.forEach(shard -> ledger.call(gateway -> gateway.status(shard))
+            led.forEach(shard -> gateway.status(shard)
                     .thenAccept(status -> byShard.put(shard, status.openAnomalies())));
         });
     }

@@ -1,10 +1,11 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** What replicas need to know of the real machine, to tell a restart of the process from anything worse. */
 final class ThisMachine {
@@ -17,6 +18,12 @@ final class ThisMachine {
         return Files.isReadable(BOOT_ID)
                 ? Files.readString(BOOT_ID)
                 : ProcessHandle.of(1).flatMap(first -> first.info().startInstant()).toString();
+    }
+
+    /** How long the JVM's compilers have worked so far. */
+    static LongSupplier compilingMillis() {
+        var compiler = ManagementFactory.getCompilationMXBean();
+        return compiler == null ? () -> 0 : compiler::getTotalCompilationTime;
     }
 
     /** When this process started, by {@link System#nanoTime}. */

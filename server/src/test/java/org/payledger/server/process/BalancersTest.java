@@ -1,4 +1,4 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import java.util.List;
 import java.util.Map;

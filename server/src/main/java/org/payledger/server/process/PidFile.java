@@ -1,4 +1,4 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;

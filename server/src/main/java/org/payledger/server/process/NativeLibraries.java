@@ -1,4 +1,4 @@
-package org.payledger.server.node;
+package org.payledger.server.process;
 
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;

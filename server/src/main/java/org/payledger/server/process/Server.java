@@ -1,0 +1,218 @@
+package org.payledger.server.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ConsensusOptions;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.net.Mesh;
+import org.payledger.net.NettyLoop;
+import org.payledger.net.NettyLoops;
+import org.payledger.net.NettySockets;
+import org.payledger.runtime.Loop;
+import org.payledger.server.api.ApiServer;
+import org.payledger.server.api.TimeRoutes;
+import org.payledger.server.api.Traffic;
+import org.payledger.server.audit.Auditor;
+import org.payledger.server.backup.CutRoutes;
+import org.payledger.server.backup.Cuts;
+import org.payledger.server.cluster.Census;
+import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.ClockAlarms;
+import org.payledger.server.cluster.ClusterApi;
+import org.payledger.server.cluster.FirstShardTrouble;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.config.NodeConfig;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.config.Tuning;
+import org.payledger.server.console.Console;
+import org.payledger.server.healing.Healer;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.http.HttpServer;
+import org.payledger.server.http.Limits;
+import org.payledger.server.http.Routes;
+import org.payledger.server.node.MapChart;
+import org.payledger.server.node.Node;
+import org.payledger.storage.Storage;
+import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node, with its API. There is one to a process, which should exit if the server fails to start. */
+public final class Server implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final long FIND_LEADER_MILLIS = 1_000;
+    private static final long CATCH_UP_MILLIS = 10_000;
+    private static final long HAND_OVER_MILLIS = 1_500;
+    private static final long CLOSE_MILLIS = 30_000;
+    private static final long LAST_CHECKPOINT_MILLIS = 10_000;
+
+    /** What has been started, the latest first, which is the order in which it stops. */
+    private final Deque<AutoCloseable> started = new ArrayDeque<>();
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final NodeDirectory directory;
+    private final NodeConfig config;
+    private final Tuning tuning;
+    private final Node node;
+    private final ClockAlarms clockAlarms;
+    private final Auditor auditor;
+    private final Processors processors;
+    private volatile @Nullable ApiServer api;
+
+    /** Starts the node, and returns once it listens. It is ready when its replicas have caught up. */
+    public Server(NodeDirectory directory) throws IOException {
+        this.directory = directory;
+        config = directory.readConfig();
+        tuning = config.tuningOrDefault();
+        started.push(PidFile.claim(directory));
+        Disk.createDirectories(directory.data());
+        NativeLibraries.load(directory.data());
+        Maps maps = Maps.load(directory);
+        var certificates = Certificates.load(directory, config);
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new DiskSpaceMetrics(directory.data().toFile()).bindTo(registry);
+
+        var loops = keep(new NettyLoops(tuning.loopCount(), tuning.perPacket()));
+        Loop first = loops.loops().first();
+        Node.Environment environment = connect(loops, maps, certificates);
+        node = CompletableFuture.supplyAsync(() -> new Node(environment), first).join();
+        started.push(() -> await(node.close(), CLOSE_MILLIS));
+        started.push(() -> await(node.checkpoint(), LAST_CHECKPOINT_MILLIS));
+        Hosts hosts = node.hosts();
+
+        clockAlarms = new ClockAlarms(node.clock()::jumpMicros,
+                () -> hosts.all().stream().mapToLong(ShardHost::lagMicros).max().orElse(0));
+        clockAlarms.addTo(registry);
+        auditor = keep(new Auditor(new AuditSite(maps, hosts, node.background()), environment.network(), registry));
+        keep(new ExceptionCounts(first, hosts, node.background().gateway(), registry));
+        var census = new Census(environment.network(), this::report);
+        Routes routes = operatorsRoutes(first, census);
+        InstantSource clusterTime = () -> Instant.EPOCH.plus(node.cluster().gossip().clockMicros(), ChronoUnit.MICROS);
+        processors = keep(new Processors(config,
+                new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
+        node.join(census);
+        awaitCatchingUp();
+
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.group(), loops.group(),
+                NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
+        var balancers = Balancers.of(registry);
+        api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
+                () -> balancers.checked(isHealthy()), registry, clusterTime, config.apiKeyHash(),
+                config.webhookSecrets(), directory.apiKeys(), new FirstShardTrouble(first, maps, census)), routes));
+        started.push(() -> awaitBalancers(balancers));
+        started.push(() -> await(node.resign(), HAND_OVER_MILLIS));
+        LOG.info("Node {} of payledger {} listens on {}", config.node(), Node.VERSION, config.httpListen());
+    }
+
+    /** Hands leadership over, answers the requests that have arrived, and stops. */
+    @Override
+    public void close() {
+        while (!started.isEmpty()) {
+            try {
+                started.pop().close();
+            } catch (Exception e) {
+                LOG.warn("Could not stop cleanly", e);
+            }
+        }
+        LOG.info("Node {} has stopped", config.node());
+    }
+
+    /** Listens for peers, and gathers all else that the node needs of this machine. */
+    private Node.Environment connect(NettyLoops loops, Maps maps, Certificates certificates) throws IOException {
+        var peers = new PeerDirectory(() -> maps.current().members(),
+                requireNonNullElse(config.peerOverrides(), Map.of()));
+        var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(), peers,
+                loops);
+        var chart = new MapChart(maps);
+        var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid());
+        sockets.listen(config.peerListen().resolve(), network);
+        var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
+                tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());
+        return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
+                Storage.create(tuning.storeMemoryBytes()), tuning.rebuildAfter(), registry,
+                ThisMachine.compilingMillis());
+    }
+
+    private Routes operatorsRoutes(Loop loop, Census census) throws IOException {
+        var routes = new Routes();
+        new ClusterApi(node.cluster(), census, node.background()).addTo(routes);
+        TimeRoutes.addTo(routes, node.clock()::dateMicros);
+        auditor.addTo(routes);
+        var cuts = new Cuts(directory.cuts());
+        keep(new Chore(loop, "delete finished backups' links", Duration.ofSeconds(1),
+                () -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    cuts.sweep();
+                    return cuts;
+                })));
+        new CutRoutes(cuts, node.hosts()::get).addTo(routes);
+        Console.addTo(routes);
+        return routes;
+    }
+
+    /**
+     * Lets the replicas catch up before clients compete with them. Until then a client is refused at once and tries
+     * another node. A replica that finds no leader is not waited for, since the other shards may be serving.
+     */
+    private void awaitCatchingUp() {
+        for (long start = System.nanoTime();; LockSupport.parkNanos(MILLISECONDS.toNanos(20))) {
+            long waitedMillis = NANOSECONDS.toMillis(System.nanoTime() - start);
+            boolean behind = node.hosts().all().stream().map(host -> host.replica().status())
+                    .anyMatch(status -> !status.caughtUp()
+                            && (status.leader() != ReplicaStatus.NO_LEADER || waitedMillis < FIND_LEADER_MILLIS));
+            if (!behind || waitedMillis > CATCH_UP_MILLIS) return;
+        }
+    }
+
+    private void awaitBalancers(Balancers balancers) throws InterruptedException {
+        Duration chosen = tuning.stopDelay();
+        if (chosen != null) Thread.sleep(chosen);
+        while (chosen == null && balancers.mayStillSend())
+            Thread.sleep(100);
+    }
+
+    private boolean isHealthy() {
+        return api != null && node.isHealthy();
+    }
+
+    private NodeReport report() {
+        ApiServer listening = api;
+        var traffic = listening == null ? new Traffic.Recent(0, 0, 0) : listening.traffic();
+        return new NodeReport(config.node(), Node.VERSION, isHealthy() && node.isCaughtUp(), node.clock().dateMicros(),
+                Math.round(traffic.paymentsPerSecond()), Math.round(traffic.p50Millis() * 1000),
+                Math.round(traffic.p99Millis() * 1000), node.replicas(), auditor.status(),
+                Stream.concat(processors.problems().stream(), clockAlarms.problems().stream()).toList());
+    }
+
+    private <T extends AutoCloseable> T keep(T part) {
+        started.push(part);
+        return part;
+    }
+
+    /** Waits for work that only makes a stop gentler, so its failure does not matter. */
+    private static void await(CompletableFuture<?> work, long millis) {
+        work.orTimeout(millis, MILLISECONDS).handle((_, failure) -> failure == null).join();
+    }
+}
