@@ -100,12 +100,9 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private boolean onOwnCluster(Path directory) throws IOException, InterruptedException {
-        // Ledger time never comes back from a jump of all clocks, so by default the other faults go first.
-        List<Fault> last = faults != null ? List.of() : List.of(Fault.CLOCK_JUMP_ALL);
         List<Fault> chosen = faults != null
                 ? faults
-                : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM && !last.contains(fault))
-                        .toList();
+                : Arrays.stream(Fault.values()).filter(fault -> fault != Fault.RETRY_STORM).toList();
         Path root = directory.resolve("cluster");
         try (var list = new EventList();
                 var bed = new Testbed(root, nodes, shards,
@@ -117,7 +114,6 @@ public final class ChaosCommand implements Callable<Integer> {
                 var nemesis = new Nemesis(bed, new SplittableRandom(seed), clients::setCutOff, clients::keepWritesFrom,
                         clients::newReadOnlyKey);
                 trial.inflict(nemesis, chosen, Duration.ofSeconds(seconds));
-                trial.inflict(nemesis, last, Duration.ZERO);
             });
             if (passed) bed.discardData();
             return passed;

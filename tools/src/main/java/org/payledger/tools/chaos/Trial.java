@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.Timeline.Episode;
 import org.payledger.tools.chaos.check.Checker;
+import org.payledger.tools.chaos.check.DateCheck;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.check.ProgressCheck;
 import org.payledger.tools.chaos.fault.Fault;
@@ -87,6 +89,7 @@ final class Trial {
         say("checking " + history.exchanges().size() + " requests and " + feed.stream().mapToInt(List::size).sum()
                 + " transactions");
         Checker.check(history, findings);
+        DateCheck.run(feed, Instant.now(), findings);
         mustServe.forEach(window -> ProgressCheck.run(history.exchanges(), window, findings));
         return report(history,
                 new Timeline(history.exchanges(), new Window(start, end == 0 ? recorder.now() : end), episodes),

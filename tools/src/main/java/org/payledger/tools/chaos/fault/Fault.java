@@ -57,7 +57,7 @@ public enum Fault {
     GREEDY_READERS,
     /** Clients are cut off for 30 s, and then retry everything at once. Not among the defaults. */
     RETRY_STORM,
-    /** Every clock jumps past the keys' retention and back, around a kill. Ledger time stays ahead for good. */
+    /** Every clock jumps past the keys' retention and back, around a kill. */
     CLOCK_JUMP_ALL;
 
     /** Whether payments must go on through it with no more than a short wait. */

@@ -2,6 +2,7 @@ package org.payledger.tools.chaos.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.chaos.check.Promise.ACCESS;
+import static org.payledger.tools.chaos.check.Promise.DATES;
 import static org.payledger.tools.chaos.check.Promise.HEALING;
 import static org.payledger.tools.chaos.check.Promise.PAYMENTS_FIRST;
 import static org.payledger.tools.chaos.check.Promise.RESTORE;
@@ -24,7 +25,7 @@ import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Window;
 
-/** The checks of healing, API keys, crowds and restores. Each passes a right history, and fails the same one doctored. */
+/** The checks of healing, API keys, dates, crowds and restores. Each passes a right history, and fails the same one doctored. */
 class OperationsCheckTest {
     private static final Operation USE = new UseApiKey("secret", UseApiKey.Purpose.READ);
     private static final Operation REVOKE = new Operation.RevokeApiKey("key_1", "secret");
@@ -56,6 +57,15 @@ class OperationsCheckTest {
         assertThat(withKey().ask(REVOKE, UNAVAILABLE).ask(USE, UNAUTHORIZED).check().broken()).isEmpty();
         assertThat(withKey().ask(USE, UNAUTHORIZED).ask(REVOKE, accepted(200)).check().broken())
                 .containsExactly(ACCESS);
+    }
+
+    @Test
+    void noTransactionMayBeDatedInTheFuture() {
+        var findings = new Findings();
+        DateCheck.run(new Story().feed, Story.time(2), findings);
+        assertThat(findings.broken()).isEmpty();
+        DateCheck.run(new Story().pass(0, 86_400).postHoldEnd("hold_1").feed, Story.time(3), findings);
+        assertThat(findings.broken()).containsExactly(DATES);
     }
 
     @Test
