@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.payledger.client.WebhookSigner;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.Operation;
@@ -35,7 +36,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
 
     Request of(Operation operation) {
         return switch (operation) {
-            case Keyed keyed -> keyed(keyed);
+            case Keyed keyed -> ThreadLocalRandom.current().nextInt(8) == 0 ? respelled(keyed) : keyed(keyed);
             case OpenAccount open -> Request.post(path(open), JSON.writeValueAsBytes(body(open)));
             case Notify notify -> notify.channel() instanceof Operation.Channel.Stripe charge
                     ? stripe.of(notify, charge)
@@ -60,6 +61,15 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
 
     static Request keyed(Keyed write) {
         return Request.keyed(path(write), write.key(), JSON.writeValueAsBytes(body(write)));
+    }
+
+    /** The same request, with its fields in reverse order and with white space. */
+    private static Request respelled(Keyed write) {
+        ObjectNode reversed = JSON.createObjectNode();
+        List.copyOf(body(write).properties()).reversed()
+                .forEach(field -> reversed.set(field.getKey(), field.getValue()));
+        return Request.keyed(path(write), write.key(),
+                JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(reversed));
     }
 
     static Request batch(List<? extends Write> writes) {
