@@ -11,7 +11,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /**
- * After a shard's quorum has been forced, walks the accounts of every other shard, and has each part and its home tell
+ * After a shard's quorum has been forced, walks the accounts of every shard, and has each part and its home tell
  * each other what they remember. After a failure it goes on from where it was.
  */
 final class Mender {
@@ -41,14 +41,22 @@ final class Mender {
             done = forcedQuorums == (mended.version() == 0 ? 0 : ByteBuffer.wrap(mended.value()).getInt());
             if (done) return completedFuture(true);
             byte[] count = ByteBuffer.allocate(Integer.BYTES).putInt(forcedQuorums).array();
-            return Futures.loop(true, _ -> page())
+            return awaitHomes().thenCompose(_ -> Futures.loop(true, _ -> page()))
                     .thenCompose(_ -> calls.write(shard, new Command.SetRegister(REGISTER, mended.version(), count)))
                     .thenApply(_ -> true);
         });
     }
 
+    /** Fails until lost moves of slots have been done again. */
+    private CompletableFuture<Boolean> awaitHomes() {
+        return new LostMoves(calls, shard).areHomesSettled()
+                .thenApply(settled -> {
+                    if (!settled) throw new Unavailable("a move of slots is unfinished", false);
+                    return true;
+                });
+    }
+
     private CompletableFuture<Optional<Boolean>> page() {
-        if (other == shard) other++;
         if (other >= calls.shards()) return completedFuture(Optional.empty());
         return calls.read(other, new Query.Ties(shard, cursor)).thenCompose(reply -> {
             Reply.Ties page = (Reply.Ties) reply;

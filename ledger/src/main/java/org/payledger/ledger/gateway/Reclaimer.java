@@ -34,25 +34,31 @@ final class Reclaimer {
     /** Costs nothing once the shard has heard of this many forced quorums, and has no doubt. */
     CompletableFuture<?> run(int forcedQuorums) {
         if (forcedQuorums == settledCount) return completedFuture(true);
-        return calls.read(shard, new Query.Doubts()).thenCompose(reply -> {
-            Reply.Doubting state = (Reply.Doubting) reply;
-            Doubt open = state.doubt();
-            if (open == null || !open.equals(doubt)) cursors.clear();
-            doubt = open;
-            if (open == null) {
-                settledCount = state.forcedQuorums();
-                return completedFuture(reply);
-            }
-            List<Integer> others = IntStream.range(0, calls.shards()).filter(other -> other != shard).boxed().toList();
-            return Futures.all(others, other -> fetch(open, other))
-                    .thenCompose(_ -> calls.write(shard, new Command.Reclaim(open, List.of(), true)));
-        });
+        return doubts().thenCompose(first -> first.doubt() == null
+                ? completedFuture(first)
+                : new LostMoves(calls, shard).redo().thenCompose(_ -> doubts())).thenCompose(state -> {
+                    Doubt open = state.doubt();
+                    if (open == null || !open.equals(doubt)) cursors.clear();
+                    doubt = open;
+                    if (open == null) {
+                        settledCount = state.forcedQuorums();
+                        return completedFuture(Reply.OK);
+                    }
+                    List<Integer> others = IntStream.range(0, calls.shards()).filter(other -> other != shard).boxed()
+                            .toList();
+                    return Futures.all(others, other -> fetch(open, other))
+                            .thenCompose(_ -> calls.write(shard, new Command.Reclaim(open, List.of(), true)));
+                });
+    }
+
+    private CompletableFuture<Reply.Doubting> doubts() {
+        return calls.read(shard, new Query.Doubts()).thenApply(Reply.Doubting.class::cast);
     }
 
     /** A shard's clock is past the claim of every result that it has, so that is where the search can end. */
     private CompletableFuture<Boolean> fetch(Doubt open, int other) {
-        return calls.read(other, new Query.Status()).thenCompose(status -> {
-            long until = ((Reply.Status) status).status().clock();
+        return calls.write(other, new Command.Fence(open)).thenCompose(_ -> {
+            long until = calls.clock();
             return Futures.loop(cursors.getOrDefault(other, new byte[0]), cursor -> page(open, other, until, cursor));
         });
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
@@ -29,7 +30,8 @@ final class SlotMover {
         return Futures.loop(from,
                 slot -> calls.atOwner(slot, shard -> calls.write(shard, new Command.BeginMove(slot, to, target)))
                         .thenCompose(reply -> switch (reply) {
-                            case Reply.Moving(Move move) -> finish(move).thenApply(_ -> Optional.of(slot));
+                            case Reply.Moving(Move move) ->
+                                clearWayFor(move).thenCompose(_ -> finish(move)).thenApply(_ -> Optional.of(slot));
                             default -> {
                                 int ownedUpTo = ByteBuffer.wrap(((Reply.More) reply).cursor()).getChar();
                                 yield completedFuture(ownedUpTo < to ? Optional.of(ownedUpTo) : Optional.empty());
@@ -38,42 +40,71 @@ final class SlotMover {
                 .thenApply(_ -> new Pause(pausedRows, pausedMicros));
     }
 
-    /** Once a source says that the move has ended, the target has taken everything, and ignores the rest of this. */
+    /**
+     * Stops as soon as the source says that the move is not under way. Either another driver has finished it, or a forced
+     * quorum has lost its beginning, and then the target must not be told that it has everything.
+     */
     CompletableFuture<Boolean> finish(Move move) {
-        return copy(move, cursor -> new Query.Claims(move, cursor), false)
-                .thenCompose(_ -> handOver(move))
-                .thenCompose(_ -> repeat(move, _ -> new Command.EndMove(move)));
+        return calls.read(move.target(), new Query.Doubts()).thenCompose(target -> then(
+                copy(move, cursor -> new Query.Claims(move, cursor), false),
+                () -> then(handOver(move, ((Reply.Doubting) target).forcedQuorums()),
+                        () -> repeat(move, _ -> new Command.EndMove(move)))));
     }
 
-    private CompletableFuture<Void> handOver(Move move) {
+    /** Slots cannot come back to a shard until the move that took them away has ended, and its driver may be gone. */
+    private CompletableFuture<Boolean> clearWayFor(Move move) {
+        return calls.read(move.target(), new Query.Leaving()).thenCompose(
+                reply -> reply instanceof Reply.Moving(Move earlier) && earlier.overlaps(move)
+                        ? finish(earlier)
+                        : completedFuture(true));
+    }
+
+    private CompletableFuture<Boolean> handOver(Move move, int forcedQuorums) {
         long start = calls.clock();
-        return repeat(move, cursor -> new Command.Pack(move, cursor))
-                .thenCompose(_ -> copy(move, cursor -> new Query.Packed(move, cursor), true))
-                .thenCompose(_ -> deliver(move, new Command.Own(move)))
-                .thenRun(() -> pausedMicros += calls.clock() - start);
+        return then(repeat(move, cursor -> new Command.Pack(move, cursor)),
+                () -> then(copy(move, cursor -> new Query.Packed(move, cursor), true),
+                        () -> deliver(move, new Command.Accept(move, forcedQuorums)).thenApply(_ -> {
+                            pausedMicros += calls.clock() - start;
+                            return true;
+                        })));
+    }
+
+    /** Each step gives whether the move was still under way at its end. */
+    private static CompletableFuture<Boolean> then(CompletableFuture<Boolean> step,
+            Supplier<CompletableFuture<Boolean>> next) {
+        return step.thenCompose(underWay -> underWay ? next.get() : completedFuture(false));
     }
 
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query, boolean paused) {
-        return Futures.loop(START, cursor -> calls.read(move.source(), query.apply(cursor))
-                .thenCompose(reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
-                        ? deliver(move, new Command.Unpack(move, parcels))
-                                .thenApply(_ -> {
-                                    if (paused) pausedRows += parcels.size();
-                                    return next.length == 0 ? Optional.empty() : Optional.of(next);
-                                })
-                        : completedFuture(Optional.empty())));
+        return pages(cursor -> calls.read(move.source(), query.apply(cursor)).thenCompose(
+                reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
+                        ? deliver(move, new Command.Unpack(move, parcels)).thenApply(_ -> {
+                            if (paused) pausedRows += parcels.size();
+                            return next.length == 0 ? Reply.OK : new Reply.More(next);
+                        })
+                        : completedFuture(reply)));
     }
 
     private CompletableFuture<Reply> deliver(Move move, Command command) {
-        return calls.write(move.target(), command).thenApply(reply -> {
-            if (reply instanceof Reply.Later)
-                throw new Unavailable("an earlier move of these slots is unfinished", false);
-            return reply;
-        });
+        return calls.write(move.target(), command).thenApply(SlotMover::unlessLater);
+    }
+
+    private static Reply unlessLater(Reply reply) {
+        if (reply instanceof Reply.Later) {
+            throw new Unavailable("the move waits for an earlier one, or for the mending of a forced quorum", false);
+        }
+        return reply;
     }
 
     private CompletableFuture<Boolean> repeat(Move move, Function<byte[], Command> command) {
-        return Futures.loop(START, cursor -> calls.write(move.source(), command.apply(cursor))
-                .thenApply(reply -> reply instanceof Reply.More(byte[] next) ? Optional.of(next) : Optional.empty()));
+        return pages(cursor -> calls.write(move.source(), command.apply(cursor)));
+    }
+
+    private static CompletableFuture<Boolean> pages(Function<byte[], CompletableFuture<Reply>> page) {
+        boolean[] underWay = {true};
+        return Futures.loop(START, cursor -> page.apply(cursor).thenApply(SlotMover::unlessLater).thenApply(reply -> {
+            underWay[0] = !(reply instanceof Reply.Absent);
+            return reply instanceof Reply.More(byte[] next) ? Optional.of(next) : Optional.empty();
+        })).thenApply(_ -> underWay[0]);
     }
 }

@@ -139,7 +139,23 @@ public sealed interface Command {
     @Tag(21)
     record Unpack(Move move, List<Parcel> parcels) implements Command {}
 
-    /** To a target: everything has arrived, so it starts serving the slots. */
+    /**
+     * To a target: everything has arrived, so it starts serving the slots.
+     *
+     * @param forcedQuorums its count before anything was sent, since a forced quorum may have lost some of that
+     */
+    @Tag(122)
+    record Accept(Move move, int forcedQuorums) implements Command {}
+
+    /**
+     * To a source, after a forced quorum on either side: takes a move up again, unless one is under way.
+     *
+     * @param handedOver whether the target already serves the slots, so that the source must stop at once
+     */
+    @Tag(123)
+    record ResumeMove(Move move, boolean handedOver) implements Command {}
+
+    /** In old logs only: see {@link Accept}. */
     @Tag(22)
     record Own(Move move) implements Command {}
 
@@ -172,6 +188,10 @@ public sealed interface Command {
     /** To a part: brings an opening that no other command did. */
     @Tag(54)
     record Open(Aid.Opening opening) implements Command {}
+
+    /** To every other shard, before its results are searched: no claim that may be lost gets a result from now on. */
+    @Tag(124)
+    record Fence(Doubt doubt) implements Command {}
 
     /** To a shard in doubt: some of the claims that it may have lost. The last call ends the doubt. */
     @Tag(90)

@@ -6,6 +6,10 @@ package org.payledger.ledger.protocol;
  * @param started the source's clock when it began, which tells this move from any other
  */
 public record Move(int from, int to, int source, int target, long started) {
+    public boolean overlaps(Move other) {
+        return from < other.to && other.from < to;
+    }
+
     public boolean covers(int slot) {
         return slot >= from && slot < to;
     }

@@ -123,6 +123,10 @@ public sealed interface Query {
     @Tag(50)
     record Ties(int other, byte[] cursor) implements Query {}
 
+    /** This shard's side of each move that another shard had a part in. */
+    @Tag(122)
+    record MovesWith(int other) implements Query {}
+
     /** Whether this shard may have lost claims. */
     @Tag(90)
     record Doubts() implements Query {}

@@ -11,6 +11,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Tracked;
 
@@ -175,7 +176,7 @@ public sealed interface Reply {
         public record Tie(String account, int shard) {}
     }
 
-    /** The claim's window has passed with no result, so it will never have one. */
+    /** The claim has no result and will never have one, since its window has passed or it has been fenced. */
     @Tag(54)
     record Lapsed() implements Reply {}
 
@@ -192,6 +193,16 @@ public sealed interface Reply {
 
     @Tag(123)
     record Totals(List<Total> totals) implements Reply {}
+
+    @Tag(124)
+    record MoveHistory(SlotMap slots, @Nullable Move leaving, List<Step> steps) implements Reply {
+        /** How far one side has got. A source has sent the slots once it has stopped serving them. */
+        public enum Stage {
+            RECEIVING, RECEIVED, SENT
+        }
+
+        public record Step(Move move, Stage stage) {}
+    }
 
     /** The date has jumped past a hold's expiry time, and may yet come back. */
     @Tag(55)

@@ -106,6 +106,13 @@ final class AccountBook {
         return keep(new Account(id, RowKeys.account(id), row, false));
     }
 
+    /** A part whose home knows it in a later era is one that a forced quorum has lost. */
+    Account createPart(String id, AccountKind kind, String currency, AccountRow.Away role, int era) {
+        Account part = create(id, kind, currency, role);
+        if (header.follows(RuleVersion.V0_4)) part.counters = new Counters(era, Exact.ZERO, Exact.ZERO);
+        return part;
+    }
+
     List<Link> links(Account home) {
         return home.atHome().links() == 0 ? List.of() : Objects.requireNonNull(spans.get(home.key)).links();
     }

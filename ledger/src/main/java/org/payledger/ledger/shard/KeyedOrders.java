@@ -102,6 +102,7 @@ final class KeyedOrders {
         if (first instanceof KeyResult.Refused(Refusal refusal)) return new Reply.Refused(refusal, true);
         if (first != null) return new Reply.Posted(journal.read(first.position()), true);
         if (keys.pastWindow(command.claimTime()) && header.ageing.timed()) return new Reply.Lapsed();
+        if (lost.isFenced(command.key(), command.claimTime())) return new Reply.Lapsed();
         journal.executing(command.key());
         Reply reply = keys.pastWindow(command.claimTime())
                 ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)

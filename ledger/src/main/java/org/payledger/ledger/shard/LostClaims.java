@@ -5,6 +5,8 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Digest;
@@ -19,6 +21,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -27,20 +30,28 @@ import org.payledger.ledger.store.Table;
 
 /**
  * A forced quorum may lose a claim whose transaction survives on another shard, and the key would then pay again. So the
- * shard makes no claim until it has been given those that the other shards' results imply.
+ * shard makes no claim until it has been given those that the other shards' results imply. A node may
+ * still hold the second step of a lost claim, and send it at any time, so each shard first puts up a <b>fence</b> against
+ * the claims that may be lost. The shard's later claims are beyond every fence.
  */
 final class LostClaims {
     private static final int RESULTS_PER_PAGE = 1000;
 
     private record Stored(int forcedQuorums, @Nullable Doubt doubt) {}
 
+    private record Fence(Doubt doubt, long until) {}
+
+    private record Fences(List<Fence> all) {}
+
     private final Rows<Stored> rows;
+    private final Rows<Fences> fenceRow;
     private final Header header;
     private final Territory territory;
     private final Journal journal;
     private final Keys keys;
     private final MessageDigest sha256 = Hashes.sha256();
     private Stored state;
+    private Fences fences;
 
     LostClaims(Store store, Header header, Territory territory, Journal journal, Keys keys) {
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
@@ -49,6 +60,8 @@ final class LostClaims {
         this.journal = journal;
         this.keys = keys;
         state = Objects.requireNonNullElse(rows.get(RowKeys.DOUBT), new Stored(0, null));
+        fenceRow = new Rows<>(store, Table.REGISTERS, Fences.class);
+        fences = Objects.requireNonNullElse(fenceRow.get(RowKeys.FENCES), new Fences(List.of()));
     }
 
     boolean inDoubt() {
@@ -65,16 +78,54 @@ final class LostClaims {
         save(new Stored(count, doubt));
     }
 
+    int forcedQuorums() {
+        return state.forcedQuorums;
+    }
+
+    /** The slots of a move that was lost are in doubt too, since the shard may have served them. */
+    void received(Move move) {
+        Doubt doubt = state.doubt;
+        if (doubt == null) return;
+        save(new Stored(state.forcedQuorums, new Doubt(doubt.shard(), doubt.forcedQuorums(), doubt.after(),
+                doubt.slots().assign(move.from(), move.to(), territory.shard))));
+    }
+
+    Reply fence(Doubt doubt) {
+        fences = new Fences(Stream.concat(
+                fences.all.stream().filter(fence -> !fence.doubt.equals(doubt) && !keys.forgotten(fence.until)),
+                Stream.of(new Fence(doubt, header.clock))).toList());
+        fenceRow.put(RowKeys.FENCES, fences);
+        return Reply.OK;
+    }
+
+    /** Whether the claim may have been lost, and the key claimed again. */
+    boolean isFenced(KeyHash key, long claimTime) {
+        if (state.doubt != null && header.follows(RuleVersion.V0_4) && isDoubted(state.doubt, key, claimTime))
+            return true;
+        for (int i = 0; i < fences.all.size(); i++) {
+            Fence fence = fences.all.get(i);
+            if (claimTime <= fence.until && isDoubted(fence.doubt, key, claimTime)) return true;
+        }
+        return false;
+    }
+
+    private static boolean isDoubted(Doubt doubt, KeyHash key, long claimTime) {
+        return claimTime > doubt.after() && doubt.covers(key.slot());
+    }
+
     Reply doubts() {
         return new Reply.Doubting(state.forcedQuorums, state.doubt);
     }
 
-    Reply reclaim(Command.Reclaim command) {
+    Reply reclaim(Command.Reclaim command, BiConsumer<KeyHash, Claim> adopt) {
         if (!command.doubt().equals(state.doubt)) return Reply.ABSENT;
         for (Parcel parcel : command.claims()) {
-            if (parcel instanceof Parcel.OfClaim(KeyHash key, Claim claim)) keys.adopt(key, claim);
+            if (parcel instanceof Parcel.OfClaim(KeyHash key, Claim claim)) adopt.accept(key, claim);
         }
-        if (command.last()) save(new Stored(state.forcedQuorums, null));
+        if (command.last()) {
+            if (header.follows(RuleVersion.V0_4)) fence(command.doubt());
+            save(new Stored(state.forcedQuorums, null));
+        }
         return Reply.OK;
     }
 

@@ -49,8 +49,9 @@ final class Mending {
         Command.Remind.Memory home = command.home();
         Account part = book.find(id);
         if (part == null && home != null && used(home.link())) {
-            part = book.create(id, home.kind(), home.currency(),
-                    new AccountRow.Away(AccountRow.Phase.RETIRING, home.link().epoch(), 0));
+            part = book.createPart(id, home.kind(), home.currency(),
+                    new AccountRow.Away(AccountRow.Phase.RETIRING, home.link().epoch(), 0),
+                    home.link().counters().era());
         }
         if (part == null || !(part.role instanceof AccountRow.Away away)) return Reply.ABSENT;
         if (home != null && home.link().counters().era() == part.counters.era()) {

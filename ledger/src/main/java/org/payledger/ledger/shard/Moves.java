@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.KeyHash;
@@ -15,6 +16,7 @@ import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
 import org.payledger.ledger.protocol.ParkedPage;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -35,11 +37,15 @@ final class Moves {
     private final Postings postings;
     private final Keys keys;
     private final EarlyNotices early;
+    private final LostClaims lost;
+    private final MoveLog log;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
 
     Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, Keys keys,
-            EarlyNotices early) {
+            EarlyNotices early, LostClaims lost, MoveLog log) {
+        this.lost = lost;
+        this.log = log;
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
@@ -58,6 +64,18 @@ final class Moves {
             if (command.target() == territory.shard) return new Reply.More(RowKeys.slot(to));
             territory.setLeaving(new Move(command.from(), to, territory.shard, command.target(), header.clock));
         }
+        return leaving();
+    }
+
+    /** The other side has a step of this move that one of the two has lost. */
+    Reply resume(Command.ResumeMove command) {
+        Move move = command.move();
+        Move leaving = territory.leaving();
+        // A move that waits for the doubt to end gives way to one that the doubt waits for, and is resumed afterwards.
+        boolean givesWay = leaving != null && lost.inDoubt() && territory.owns(leaving.from())
+                && (command.handedOver() || !territory.owns(move.from()));
+        if (leaving == null || givesWay) territory.setLeaving(move);
+        if (command.handedOver() && move.equals(territory.leaving()) && territory.owns(move.from())) handOver(move);
         return leaving();
     }
 
@@ -86,12 +104,18 @@ final class Moves {
     Reply receiving(Move move, Supplier<Reply> action) {
         if (arrived.get(RowKeys.arrived(move)) != null) return Reply.OK;
         Move leaving = territory.leaving();
-        return leaving != null && leaving.from() < move.to() && move.from() < leaving.to() ? Reply.LATER : action.get();
+        return leaving != null && leaving.overlaps(move) ? Reply.LATER : action.get();
     }
 
     void claimed(KeyHash key, Claim claim) {
         Move move = territory.leaving();
         if (move != null && move.covers(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
+    }
+
+    /** Takes a claim that a forced quorum lost. If its slot is leaving, it goes too. */
+    void reclaim(KeyHash key, Claim claim) {
+        keys.adopt(key, claim);
+        if (header.follows(RuleVersion.V0_4)) claimed(key, claim);
     }
 
     Reply claims(Move move, byte[] cursor) {
@@ -109,34 +133,52 @@ final class Moves {
 
     Reply pack(Move move, byte[] cursor) {
         if (territory.owns(move.from())) {
-            territory.reassign(move);
-            early.pack(move, (key, parcel) -> keep('p', key, parcel));
+            // The slots may not leave without their lost claims.
+            if (header.follows(RuleVersion.V0_4) && lost.inDoubt()) return Reply.LATER;
+            handOver(move);
         }
         book.save();
         Rows.Page<AccountRow> page = page(book.rows, move, cursor);
         for (Rows.Row<AccountRow> row : page.rows()) {
             Account account = book.get(RowKeys.accountOf(row.key()));
-            if (account.isHome()) keep('h', row.key(), demote(account));
+            byte[] former = RowKeys.concat(RowKeys.FORMER_HOMES, row.key());
+            Parcel home = account.isHome()
+                    ? demote(account)
+                    : header.follows(RuleVersion.V0_4) ? packed.get(former) : null;
+            if (home == null) continue;
+            keep('h', row.key(), home);
+            // Only this could tell the account's credit limit and debt again, if the target lost them.
+            if (header.follows(RuleVersion.V0_4)) packed.put(former, home);
         }
         return page.next().length == 0 ? Reply.OK : new Reply.More(page.next());
     }
 
-    Reply packed(byte[] cursor) {
+    /** A source that still serves the slots has lost what it packed. */
+    Reply packed(Move move, byte[] cursor) {
+        if (territory.owns(move.from())) return Reply.LATER;
         Rows.Page<Parcel> page = packedPage(cursor);
         return new Reply.Parcels(page.map(Rows.Row::value), page.next());
     }
 
-    Reply unpack(List<Parcel> parcels) {
+    Reply unpack(Move move, List<Parcel> parcels) {
+        log.note(move, Stage.RECEIVING);
         for (Parcel parcel : parcels) {
             switch (parcel) {
                 case Parcel.OfClaim(KeyHash key, Claim claim) -> keys.adopt(key, claim);
                 case Parcel.OfParked(KeyHash key, Parked parked) -> early.unpack(key, parked);
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
-                case Parcel.OfHome home -> promote(home);
+                case Parcel.OfHome home -> promote(home, move.source());
                 case Parcel.OfGaps gaps -> header.ageing.inherit(gaps.gaps(), header.clock);
             }
         }
         return Reply.OK;
+    }
+
+    Reply accept(Command.Accept command) {
+        if (command.forcedQuorums() != lost.forcedQuorums()) return Reply.LATER;
+        log.note(command.move(), Stage.RECEIVED);
+        lost.received(command.move());
+        return own(command.move());
     }
 
     Reply own(Move move) {
@@ -145,12 +187,19 @@ final class Moves {
         return Reply.OK;
     }
 
-    Reply end() {
+    Reply end(Move move) {
+        if (header.follows(RuleVersion.V0_4) && territory.owns(move.from())) return Reply.LATER;
         Rows.Page<Parcel> page = packedPage(RowKeys.FIRST);
         page.rows().forEach(row -> packed.delete(row.key()));
         if (page.next().length > 0) return new Reply.More(page.next());
         territory.setLeaving(null);
         return Reply.OK;
+    }
+
+    private void handOver(Move move) {
+        territory.reassign(move);
+        log.note(move, Stage.SENT);
+        early.pack(move, (key, parcel) -> keep('p', key, parcel));
     }
 
     /** Turns a home into a part with no rights. Its counters start from its totals, so its rights stay what they were. */
@@ -173,16 +222,24 @@ final class Moves {
     }
 
     /** Dropping the link to this shard hands it whatever was on its way in either direction. */
-    private void promote(Parcel.OfHome parcel) {
+    private void promote(Parcel.OfHome parcel, int source) {
         AccountRow.Role role = new AccountRow.AtHome(parcel.home(), 0, 0);
         Account account = book.find(parcel.id());
         if (account == null) {
             account = book.create(parcel.id(), parcel.kind(), parcel.currency(), role);
         } else if (account.isHome()) {
-            return;
+            if (!header.follows(RuleVersion.V0_4)) return;
+            // After a forced quorum the source may pack it again, and differently.
+            if (account.debt().signum() > 0) postings.debts.delete(account.key);
         }
         account.role = role;
         book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != territory.shard).toList());
+        Exact lacking = account.rights().negate();
+        if (lacking.signum() > 0 && !account.kind.unlimited()) {
+            // A forced quorum has lost credits here. Mending finds that the source never gave these, and borrows them.
+            Link link = Objects.requireNonNull(book.link(account, source));
+            book.setLink(account, link.with(link.counters().receive(lacking)));
+        }
         if (account.debt().signum() > 0) postings.debts.put(account.key, new Rows.Present());
     }
 

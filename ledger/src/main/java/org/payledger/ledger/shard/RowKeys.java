@@ -19,6 +19,9 @@ public final class RowKeys {
     static final byte[] HOLDS_INDEXED = {'H'};
     /** Among the deadlines, this sorts after every time. */
     static final byte[] HOLDS_BY_ACCOUNT = {'h'};
+    static final byte[] FENCES = {'F'};
+    static final byte[] MOVES = {'M'};
+    static final byte[] FORMER_HOMES = {'K'};
     static final byte[] PACKED = {'p'};
 
     private static final int POSITION_BYTES = 6;

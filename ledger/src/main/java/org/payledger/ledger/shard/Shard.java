@@ -18,6 +18,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Move;
@@ -30,7 +31,7 @@ import org.payledger.ledger.store.Store;
 /**
  * One replica of one shard. For each log entry, call {@link #begin}, {@link #apply} for each of its frames, then
  * {@link #end}. Between entries, and only there, the store is consistent and {@link #read} may be called. If any of
- * these throws, the replica must stop.
+ * the first three throws, the replica must stop, so a frame must pass {@link FrameCheck} before it is logged.
  */
 public final class Shard {
     private static final int DEBTORS_PER_SWEEP = 200;
@@ -57,6 +58,7 @@ public final class Shard {
     private final EarlyNotices early;
     private final KeyedNotices keyedNotices;
     private final Orders orders;
+    private final MoveLog moveLog;
     private final Moves moves;
     private final LostClaims lost;
     private final KeyedOrders keyed;
@@ -92,7 +94,8 @@ public final class Shard {
         early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, anomalies, lost);
         orders = new Orders(book, journal, postings, holds, payments);
-        moves = new Moves(store, header, territory, book, postings, keys, early);
+        moveLog = new MoveLog(store, header, territory);
+        moves = new Moves(store, header, territory, book, postings, keys, early, lost, moveLog);
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
         keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked);
         accounts = new AccountReads(territory, book, history, holds);
@@ -158,17 +161,21 @@ public final class Shard {
         header.save();
     }
 
-    /** Answers a frame of queries. */
+    /** Answers a frame of queries. If it throws, as for a malformed one, nothing has changed. */
     public byte[] read(byte[] frame) {
         Decoder in = new Decoder(frame);
         Frames.open(in);
         Frames.start(replies);
-        while (in.hasMore() && replies.size() < Frames.FULL_REPLY_BYTES) {
-            Query query = Frames.QUERIES.read(in);
-            Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : answer(query));
+        try {
+            while (in.hasMore() && replies.size() < Frames.FULL_REPLY_BYTES) {
+                Query query = Frames.QUERIES.read(in);
+                Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : answer(query));
+            }
+            return Frames.finish(replies, header.clock);
+        } finally {
+            book.forget();
+            if (replies.size() > 0) replies.take();
         }
-        book.forget();
-        return Frames.finish(replies, header.clock);
     }
 
     /** How far ledger time is behind the leader's date, if that is too far for it to follow by itself; otherwise 0. */
@@ -277,12 +284,16 @@ public final class Shard {
             case Command.FlagOverdue flag -> overdue.flag(flag);
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> registers.set(set);
-            case Command.Reclaim reclaim -> lost.reclaim(reclaim);
+            case Command.Reclaim reclaim -> lost.reclaim(reclaim, moves::reclaim);
+            case Command.Fence fence -> lost.fence(fence.doubt());
+            case Command.ResumeMove resume -> moves.resume(resume);
             case Command.BeginMove begin -> lost.inDoubt() ? lost.doubts() : moves.begin(begin);
             case Command.Pack(Move move, byte[] cursor) -> moves.during(move, () -> moves.pack(move, cursor));
-            case Command.Unpack(Move move, List<Parcel> parcels) -> moves.receiving(move, () -> moves.unpack(parcels));
+            case Command.Unpack(Move move, List<Parcel> parcels) ->
+                moves.receiving(move, () -> moves.unpack(move, parcels));
+            case Command.Accept accept -> moves.receiving(accept.move(), () -> moves.accept(accept));
             case Command.Own(Move move) -> moves.receiving(move, () -> moves.own(move));
-            case Command.EndMove(Move move) -> moves.during(move, moves::end);
+            case Command.EndMove(Move move) -> moves.during(move, () -> moves.end(move));
         };
     }
 
@@ -323,8 +334,9 @@ public final class Shard {
             case Query.Referrals _ -> anomalies.referrals();
             case Query.Overdue _ -> overdue.find();
             case Query.Claims(Move move, byte[] cursor) -> moves.during(move, () -> moves.claims(move, cursor));
-            case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(cursor));
+            case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(move, cursor));
             case Query.Leaving _ -> moves.unattended();
+            case Query.MovesWith(int other) -> moveLog.with(other);
             case Query.Doubts _ -> lost.doubts();
             case Query.ImpliedClaims implied -> lost.implied(implied);
             case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);

@@ -220,7 +220,7 @@ final class Spans {
     private void open(@Nullable Account part, Aid.Opening opening) {
         AccountRow.Away open = new AccountRow.Away(AccountRow.Phase.OPEN, opening.epoch(), header.clock);
         if (part == null) {
-            book.create(opening.account(), opening.kind(), opening.currency(), open);
+            book.createPart(opening.account(), opening.kind(), opening.currency(), open, opening.era());
         } else if (part.role instanceof AccountRow.Away away && part.counters.era() == opening.era()
                 && away.epoch() < opening.epoch()) {
             part.role = open;

@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.gateway.AccountView;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.Pause;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Cause;
@@ -26,6 +28,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 
@@ -51,17 +54,21 @@ final class ForcedQuorumTest {
         static final long SECOND = 1_000_000;
         static final long DAY = 86_400 * SECOND;
         static final int SHARDS = 3;
+        static final int SLOTS_PER_MOVE = SlotMap.SLOTS / 8;
         static final String USD = Buyers.USD;
 
         final World world;
+        final boolean moving;
         final Gateway gateway;
         final SplittableRandom random;
         final List<Janitor> janitors;
         final List<Recorded> payments = new ArrayList<>();
         final Map<String, Order> sent = new LinkedHashMap<>();
+        int moves;
 
         Story(long seed) {
             world = new World(seed, new LedgerRules(seed, DAY, DAY, DAY, SECOND), SHARDS, 0);
+            moving = seed % 2 == 1;
             gateway = world.newGateway();
             random = world.random;
             janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();
@@ -76,13 +83,18 @@ final class ForcedQuorumTest {
             }
             for (int forced = 1; forced <= 2; forced++) {
                 trade(30);
+                if (moving && random.nextBoolean()) {
+                    // The loss comes in the middle of this one, whose driver goes on.
+                    startMove();
+                    world.pass(random.nextLong(15_000));
+                }
                 for (int shard : random.ints(random.nextInt(1, 3), 0, SHARDS).toArray()) {
                     SimulatedShard loser = world.shards.get(shard);
                     int kept = random.nextInt(forced == 1 ? 0 : loser.entries() * 3 / 4, loser.entries() + 1);
                     janitors.get(shard).noteForcedQuorums(loser.loseAllBut(kept));
                 }
                 race();
-                sweep(4);
+                sweep(moving ? 12 : 4);
                 trade(5);
                 sweep(3);
                 check();
@@ -95,7 +107,9 @@ final class ForcedQuorumTest {
                 String merchant = pick(Buyers.MERCHANTS);
                 long amount = random.nextLong(4, 60);
                 int kind = random.nextInt(10);
-                if (kind == 0) {
+                if (moving && i % 10 == 9) {
+                    move();
+                } else if (kind == 0) {
                     sweep(2);
                 } else if (kind < 3) {
                     payOut(merchant, amount);
@@ -109,6 +123,16 @@ final class ForcedQuorumTest {
                     payments.add(paid.value());
                 }
             }
+        }
+
+        void move() {
+            world.await(startMove());
+        }
+
+        /** Each slot moves once, as when a cluster grows. */
+        CompletableFuture<Pause> startMove() {
+            int from = moves++ * SLOTS_PER_MOVE;
+            return gateway.moveSlots(from, from + SLOTS_PER_MOVE, random.nextInt(SHARDS));
         }
 
         /** Requests before and during the mending may be refused as retryable, but must do no lasting harm. */

@@ -10,11 +10,14 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
@@ -26,6 +29,8 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
 
 /** The shard of some keys loses the end of its log, while their transactions survive on another. */
 final class LostClaimsTest {
@@ -90,6 +95,22 @@ final class LostClaimsTest {
         assertThatThrownBy(() -> world.await(gateway.moveSlots(0, 1, SURVIVOR))).isInstanceOf(Unavailable.class);
         tend();
         assertReplayed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SURVIVOR, LOSER})
+    void aSecondStepThatANodeHeldBackPaysNothing(int executor) {
+        String key = name("held", this::isLosers);
+        Order order = new Order.Transfer("funding:USD", executor == LOSER ? shop : ann, 5, USD, NOTE);
+        KeyHash hash = KeyHash.of(Hashes.sha256(), key);
+        Reply claimed = world.send(LOSER,
+                new Command.ClaimKey(hash, Fingerprints.of(Hashes.sha256(), order), executor, null));
+        force();
+        tend();
+        assertThat(world.await(gateway.submit(key, order))).isInstanceOf(Outcome.Applied.class);
+        assertThat(world.send(executor,
+                new Command.Execute(hash, ((Reply.Claimed) claimed).time(), order, List.of(), List.of())))
+                .isEqualTo(new Reply.Lapsed());
     }
 
     @Test

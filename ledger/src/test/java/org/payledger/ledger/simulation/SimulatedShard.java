@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
@@ -64,6 +65,7 @@ final class SimulatedShard {
             reply.accept(shard.read(frame));
             return;
         }
+        FrameCheck.commands(frame);
         if (pending.isEmpty()) scheduler.after(random.nextLong(100, 2000), this::commit);
         pending.add(new Pending(frame, reply));
     }

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.Unavailable;
@@ -19,6 +21,9 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.Store;
@@ -125,6 +130,16 @@ public final class World {
     public <T> T await(CompletableFuture<T> future) {
         assertThat(scheduler.runUntil(future::isDone, 60_000_000)).as("finishes").isTrue();
         return future.join();
+    }
+
+    /** Sends one command as a gateway would that has seen no shard's clock. */
+    Reply send(int shard, Command command) {
+        Encoder out = new Encoder(64);
+        Frames.start(out);
+        Frames.COMMANDS.write(out, command);
+        Decoder in = new Decoder(await(newPort().send(shard, ShardPort.Access.FINISH, Frames.finish(out, 0))));
+        Frames.open(in);
+        return Frames.REPLIES.read(in);
     }
 
     public void pass(long micros) {

@@ -6,7 +6,7 @@ public interface Caller {
     enum Refusal {
         /** This node does not lead the shard, or stopped leading it. The frame may be applied all the same. */
         NOT_LEADER,
-        /** Too much is waiting. The frame was dropped. */
+        /** The frame was dropped, because too much is waiting or it is malformed. No other replica should be tried. */
         OVERLOADED
     }
 

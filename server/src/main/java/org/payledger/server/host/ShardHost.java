@@ -18,8 +18,10 @@ import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.consensus.StateMachine;
+import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
@@ -93,6 +95,7 @@ public final class ShardHost {
         ShardState.Open open = state.ifOpen();
         if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
         else if (access == Access.READ) read(frame.calls(), caller);
+        else if (!isWellFormed(frame)) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
         else
             proposals.offer(frame, access == Access.START, caller);
@@ -156,6 +159,16 @@ public final class ShardHost {
         }));
     }
 
+    private boolean isWellFormed(Frame frame) {
+        try {
+            FrameCheck.commands(frame.calls());
+            return true;
+        } catch (MalformedException e) {
+            LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
+            return false;
+        }
+    }
+
     private void read(byte[] frame, Caller caller) {
         if (waitingReadBytes.get() > MAX_WAITING_READ_BYTES) {
             caller.refuse(Refusal.OVERLOADED);
@@ -164,14 +177,18 @@ public final class ShardHost {
         waitingReadBytes.addAndGet(frame.length);
         replica.read(() -> {
             waitingReadBytes.addAndGet(-frame.length);
-            byte[] reply = null;
+            byte[] reply;
             try {
                 reply = state.get().shard().read(frame);
-            } finally {
-                if (reply == null) caller.refuse(Refusal.NOT_LEADER);
-                else
-                    caller.reply(reply);
+            } catch (DamagedStore damage) {
+                caller.refuse(Refusal.NOT_LEADER);
+                throw damage;
+            } catch (RuntimeException e) {
+                LOG.error("A read of shard {} failed", number, e);
+                caller.refuse(Refusal.OVERLOADED);
+                return;
             }
+            caller.reply(reply);
         }, () -> {
             waitingReadBytes.addAndGet(-frame.length);
             caller.refuse(Refusal.NOT_LEADER);

@@ -3,6 +3,7 @@ package org.payledger.tools.cluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +78,14 @@ public final class ClusterCommand {
         LedgerClient client = cluster.client();
         await(cluster, client, ClusterMap::isSettled);
         say("The cluster is settled.");
+    }
+
+    @Command(name = "advance-time", description = {
+            "Move ledger time forward to this machine's clock, after a stop of over seven days.",
+            "Check the clocks first, since ledger time can never be moved back."})
+    void advanceTime(@Mixin ClusterOptions cluster) {
+        JsonNode moved = cluster.client().post("/v1/cluster/time", Map.of("to", Instant.now().toString()), "time");
+        say("Ledger time is now " + moved.path("time").asString() + ".");
     }
 
     @Command(name = "force-quorum", description = {

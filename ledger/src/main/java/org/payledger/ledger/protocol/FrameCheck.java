@@ -1,0 +1,203 @@
+package org.payledger.ledger.protocol;
+
+import java.util.List;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SlotMap;
+
+/**
+ * What a leader checks before it logs a frame of commands, since one that threw when applied would stop every replica
+ * for good. It needs no state: the frame must decode, and each value must be in range. It cannot tell whether a value is
+ * true, so gateways are still trusted not to lie.
+ */
+public final class FrameCheck {
+    /** The end of the year 9999. */
+    private static final long LAST_MICROS = 253_402_300_800_000_000L;
+    /** A shard's number takes 16 bits of an id. */
+    private static final int SHARDS = 1 << 16;
+    /** A journal's 2^48 amounts of up to 2^63 come to no more, and sums of a few of these cannot overflow. */
+    private static final Exact LARGEST_SUM = new Exact(1L << 47, 0);
+
+    private FrameCheck() {}
+
+    /** @throws MalformedException if the frame must not be logged */
+    public static void commands(byte[] frame) {
+        Decoder in = new Decoder(frame);
+        time(Frames.open(in));
+        while (in.hasMore()) {
+            command(Frames.COMMANDS.read(in));
+        }
+    }
+
+    private static void command(Command command) {
+        switch (command) {
+            case Command.ClaimKey claim -> {
+                key(claim.key());
+                shard(claim.shard());
+            }
+            case Command.Execute execute -> {
+                key(execute.key());
+                time(execute.claimTime());
+                require(execute.early().isEmpty(), "early facts");
+                aids(execute.aids());
+            }
+            case Command.Deliver deliver -> aids(deliver.aids());
+            case Command.DeliverByKey deliver -> {
+                time(deliver.claimTime());
+                aids(deliver.aids());
+            }
+            case Command.Create create -> {
+                definition(create.definition());
+                aids(create.aids());
+            }
+            case Command.Renew renew -> command(renew.claim());
+            case Command.Redirect redirect -> command(redirect.claim());
+            case Command.Park park -> {
+                time(park.claimTime());
+                time(park.page().since());
+            }
+            case Command.ForgetParked forget -> key(forget.key());
+            case Command.ReviewParked review -> aids(review.aids());
+            case Command.Join join -> shard(join.shard());
+            case Command.Invite invite -> shard(invite.shard());
+            case Command.Open open -> aid(open.opening());
+            case Command.Gather gather -> {
+                counters(gather.home());
+                amount(gather.wanted());
+            }
+            case Command.Ask ask -> {
+                shard(ask.shard());
+                amount(ask.need().missing());
+                counters(ask.need().counters());
+                aids(ask.aids());
+            }
+            case Command.Repay repay -> aids(repay.aids());
+            case Command.Retire retire -> link(retire.link());
+            case Command.Freeze freeze -> part(freeze.part());
+            case Command.Remind remind -> {
+                if (remind.home() != null) link(remind.home().link());
+            }
+            case Command.Rejoin rejoin -> part(rejoin.part().part());
+            case Command.FlagOverdue flag ->
+                flag.positions().forEach(position -> require(position > 0 && position <= flag.upTo(), "a position"));
+            case Command.BeginMove begin -> move(new Move(begin.from(), begin.to(), 0, begin.target(), 0));
+            case Command.Pack pack -> {
+                move(pack.move());
+                require(pack.cursor().length != 1, "a cursor");
+            }
+            case Command.Unpack unpack -> {
+                move(unpack.move());
+                unpack.parcels().forEach(FrameCheck::parcel);
+            }
+            case Command.Accept accept -> move(accept.move());
+            case Command.ResumeMove resume -> move(resume.move());
+            case Command.EndMove end -> move(end.move());
+            case Command.Reclaim reclaim -> reclaim.claims().forEach(FrameCheck::parcel);
+            case Command.Fence fence -> time(fence.doubt().after());
+            case Command.Refer refer -> shard(refer.referral().shard());
+            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.CloseAnomaly _,Command.SetRegister _ ->
+                {
+                }
+            case Command.Notify _,Command.NotifyKey _,Command.NotifyUnknown _,Command.Unpark _,Command.Own _ ->
+                throw new MalformedException(command.getClass().getSimpleName() + " belongs only in old logs");
+        }
+    }
+
+    private static void aids(List<Aid> aids) {
+        for (int i = 0; i < aids.size(); i++) {
+            aid(aids.get(i));
+        }
+    }
+
+    private static void aid(Aid aid) {
+        switch (aid) {
+            case Aid.Opening opening -> shard(opening.shard());
+            case Aid.Yield yielded -> counters(yielded.counters());
+            case Aid.Grant grant -> counters(grant.counters());
+            case Aid.Solvency solvency -> amount(solvency.inflow());
+            case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _ -> {
+            }
+        }
+    }
+
+    private static void parcel(Parcel parcel) {
+        switch (parcel) {
+            case Parcel.OfClaim(KeyHash key, Claim claim) -> {
+                key(key);
+                shard(claim.shard());
+                time(claim.time());
+            }
+            case Parcel.OfParked parked -> key(parked.key());
+            case Parcel.OfNotices notices -> key(notices.key());
+            case Parcel.OfHome home -> {
+                sum(home.home().borrowed());
+                sum(home.home().repaid());
+                home.links().forEach(FrameCheck::link);
+            }
+            case Parcel.OfGaps gaps ->
+                gaps.gaps().forEach(gap -> require(gap.from() >= 0 && gap.from() <= gap.to(), "a gap"));
+        }
+    }
+
+    private static void definition(AccountDefinition account) {
+        require(account.id().indexOf(':') < 0
+                && (account.kind() == AccountKind.CUSTOMER || account.kind() == AccountKind.MERCHANT), "a new account");
+    }
+
+    private static void part(Reply.Part part) {
+        shard(part.shard());
+        counters(part.counters());
+        sums(part.sums());
+    }
+
+    private static void link(Link link) {
+        shard(link.shard());
+        counters(link.counters());
+        if (link.frozen() != null) sums(link.frozen().sums());
+    }
+
+    private static void sums(Sums sums) {
+        List.of(sums.credits(), sums.debits(), sums.reserved(), sums.released()).forEach(FrameCheck::sum);
+    }
+
+    private static void counters(Counters counters) {
+        sum(counters.given());
+        sum(counters.received());
+    }
+
+    private static void move(Move move) {
+        require(move.from() >= 0 && move.from() < move.to() && move.to() <= SlotMap.SLOTS, "a range of slots");
+        shard(move.source());
+        shard(move.target());
+        time(move.started());
+    }
+
+    private static void key(KeyHash key) {
+        require(key.slot() >= 0 && key.slot() < SlotMap.SLOTS, "a key's slot");
+    }
+
+    private static void shard(int shard) {
+        require(shard >= 0 && shard < SHARDS, "a shard's number");
+    }
+
+    private static void time(long micros) {
+        require(micros >= 0 && micros <= LAST_MICROS, "a time");
+    }
+
+    private static void sum(Exact sum) {
+        require(sum.signum() >= 0, "a sum");
+        amount(sum);
+    }
+
+    private static void amount(Exact amount) {
+        require(amount.compareTo(LARGEST_SUM) <= 0 && amount.compareTo(LARGEST_SUM.negate()) >= 0, "an amount");
+    }
+
+    private static void require(boolean holds, String what) {
+        if (!holds) throw new MalformedException(what + " is out of range");
+    }
+}

@@ -1,0 +1,167 @@
+package org.payledger.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.consensus.Replica;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.StateMachine;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.gateway.ShardPort.Access;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.runtime.Loop;
+import org.payledger.simulator.Simulation;
+import org.payledger.storage.Storage;
+
+/** A malformed frame fails only its caller. Had it reached the log or escaped a read, it would stop the replica. */
+class ShardHostTest {
+    private static final int FIRST_TAG = 1 + Long.BYTES;
+
+    private final Simulation simulation = new Simulation(1);
+    private final Loop loop = simulation.machine(0).start(1).loops().first();
+    private final Storage storage = Storage.create(16 << 20);
+    private final ShardState state;
+    private final ShardHost host;
+    private int logged;
+
+    ShardHostTest(@TempDir Path directory) throws IOException {
+        state = new ShardState(storage, directory,
+                store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
+        state.restore(null);
+        host = new ShardHost(0, loop, state, (_, _) -> OptionalLong.of(1), new SimpleMeterRegistry().summary("entries"),
+                LoneLeader::new);
+    }
+
+    @AfterEach
+    void close() {
+        state.close();
+        storage.close();
+    }
+
+    @Test
+    void aCommandWithAnUnknownTagIsNotLogged() {
+        byte[] tick = frame(Frames.COMMANDS, new Command.Tick());
+        assertThat(submit(Access.FINISH, withUnknownTag(tick))).isInstanceOf(Caller.Refusal.class);
+        assertThat(logged).isZero();
+        assertThat(submit(Access.FINISH, tick)).isInstanceOf(Reply.Status.class);
+    }
+
+    @Test
+    void aReadThatThrowsFailsOnlyItsCaller() {
+        byte[] status = frame(Frames.QUERIES, new Query.Status());
+        assertThat(submit(Access.READ, withUnknownTag(status))).isInstanceOf(Caller.Refusal.class);
+        assertThat(submit(Access.READ, frame(Frames.QUERIES, new Query.IdleParts(new byte[1]))))
+                .isInstanceOf(Caller.Refusal.class);
+        assertThat(submit(Access.READ, status)).isInstanceOf(Reply.Status.class);
+    }
+
+    /** The first reply, or the refusal. */
+    private Object submit(Access access, byte[] frame) {
+        return simulation.await(loop, Duration.ofSeconds(1), () -> {
+            var answer = new CompletableFuture<Object>();
+            host.submit(access, new Frame(0, frame), new Caller() {
+                @Override
+                public void reply(byte[] replies) {
+                    Decoder in = new Decoder(replies);
+                    Frames.open(in);
+                    answer.complete(Frames.REPLIES.read(in));
+                }
+
+                @Override
+                public void refuse(Refusal why) {
+                    answer.complete(why);
+                }
+            });
+            return answer;
+        });
+    }
+
+    private static <T> byte[] frame(Codec<T> codec, T message) {
+        Encoder out = new Encoder(32);
+        Frames.start(out);
+        codec.write(out, message);
+        return Frames.finish(out, 0);
+    }
+
+    private static byte[] withUnknownTag(byte[] frame) {
+        return ByteBuffer.wrap(frame.clone()).put(FIRST_TAG, (byte) 255).array();
+    }
+
+    /** Commits and applies each entry at once. */
+    private final class LoneLeader implements Replica<List<Caller>> {
+        private final StateMachine<List<Caller>> machine;
+
+        LoneLeader(StateMachine<List<Caller>> machine) {
+            this.machine = machine;
+        }
+
+        @Override
+        public boolean append(byte[] entry, List<Caller> callers) {
+            machine.apply(++logged, ByteBuffer.wrap(entry), callers);
+            return true;
+        }
+
+        @Override
+        public void read(Runnable task, Runnable refused) {
+            task.run();
+        }
+
+        @Override
+        public void readLocal(Runnable task, Runnable refused) {
+            task.run();
+        }
+
+        @Override
+        public ReplicaStatus status() {
+            return new ReplicaStatus(ReplicaStatus.Phase.LEADING, 0, List.of(0), logged, 0, null);
+        }
+
+        @Override
+        public CompletableFuture<Void> transferLeadership(int node) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> addMember(int node) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> removeMember(int node) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> checkpoint() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void halt(String reason) {
+            throw new AssertionError(reason);
+        }
+
+        @Override
+        public CompletableFuture<Void> close() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
