@@ -62,16 +62,10 @@ final class Batch {
         byte type = body.get(0);
         if (type < ENTRY) return earlier.decode(body);
         body.position(1);
-        if (type == CHANGE) return CHANGES.read(new Decoder(rest(body)));
+        if (type == CHANGE) return CHANGES.read(new Decoder(Log.Format.rest(body)));
         Entry.Kind kind = KINDS.get(body.get());
         return new Change.Appended(new Entry(new Position(body.getLong(), body.getLong(), body.getLong()), kind,
-                rest(body)));
-    }
-
-    private static byte[] rest(ByteBuffer body) {
-        byte[] bytes = new byte[body.remaining()];
-        body.get(bytes);
-        return bytes;
+                Log.Format.rest(body)));
     }
 
     void add(Change change) {

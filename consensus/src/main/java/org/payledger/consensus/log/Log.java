@@ -25,6 +25,13 @@ public final class Log implements Closeable {
     @FunctionalInterface
     public interface Format {
         Change decode(ByteBuffer record);
+
+        /** Copies what has not been read of a record. */
+        static byte[] rest(ByteBuffer record) {
+            byte[] bytes = new byte[record.remaining()];
+            record.get(bytes);
+            return bytes;
+        }
     }
 
     private static final int MAX_ZEROS_AHEAD = 1 << 20;

@@ -69,9 +69,9 @@ public final class EarlierFiles implements Log.Format {
     public Change decode(ByteBuffer record) {
         if (record.get() == DATA) {
             var position = new Position(record.getLong(), record.getLong(), 0);
-            return new Change.Appended(new Entry(position, Entry.Kind.DATA, rest(record)));
+            return new Change.Appended(new Entry(position, Entry.Kind.DATA, Log.Format.rest(record)));
         }
-        return switch (Codec.of(EarlierChange.class).decode(rest(record))) {
+        return switch (Codec.of(EarlierChange.class).decode(Log.Format.rest(record))) {
             case EarlierChange.Start(long logId, Member member, Vote vote, long nextIndex) -> {
                 self = member;
                 yield new Change.Start(logId, member.node(), state(vote), nextIndex);
@@ -114,11 +114,5 @@ public final class EarlierFiles implements Log.Format {
     private static HardState state(Vote vote) {
         return new HardState(Lineage.FIRST, vote.term, vote.candidate == null ? HardState.NO_BALLOT : UNKNOWN_BALLOT,
                 false);
-    }
-
-    private static byte[] rest(ByteBuffer record) {
-        byte[] bytes = new byte[record.remaining()];
-        record.get(bytes);
-        return bytes;
     }
 }

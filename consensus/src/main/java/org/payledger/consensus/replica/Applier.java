@@ -16,7 +16,7 @@ import org.payledger.runtime.Loop;
  * the loop. It gives every attachment back exactly once.
  */
 final class Applier<A> {
-    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
     private static final int LOAD_BYTES = 1 << 20;
 
     private record Proposed<A>(Position position, A attachment) {}

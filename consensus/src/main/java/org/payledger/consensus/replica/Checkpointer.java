@@ -107,13 +107,13 @@ final class Checkpointer {
 
     CompletableFuture<byte[]> serve(Request.OfCheckpoint request) {
         Manifest manifest = kept.get(request.index());
-        if (manifest == null) return Leadership.failure("checkpoint " + request.index() + " is gone");
+        if (manifest == null) return Jobs.refusal("checkpoint " + request.index() + " is gone");
         if (request.part() == Request.Part.MANIFEST) return CompletableFuture.completedFuture(manifest.encode());
-        if (request.file() < 0 || request.file() >= manifest.files().size()) return Leadership.failure("no such file");
+        if (request.file() < 0 || request.file() >= manifest.files().size()) return Jobs.refusal("no such file");
         StoredFile file = manifest.files().get(request.file());
         if (request.length() < 0 || request.length() > CHUNK_BYTES || request.offset() < 0
                 || request.offset() > file.bytes() - request.length()) {
-            return Leadership.failure("the range is not within the file");
+            return Jobs.refusal("the range is not within the file");
         }
         return site.loop().offload(Loop.Workers.BACKGROUND, () -> {
             if (request.part() == Request.Part.SUSPECT) checkpoints.verify(manifest, List.of(file));

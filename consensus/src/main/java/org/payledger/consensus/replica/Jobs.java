@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.payledger.consensus.ConsensusException;
 import org.payledger.runtime.Loop;
 
 /**
@@ -66,6 +67,11 @@ final class Jobs {
         ended = true;
         onHalt.accept(halt);
         if (running == 0) drained.complete(null);
+    }
+
+    /** The answer to a request that a replica will not carry out. */
+    static <T> CompletableFuture<T> refusal(String why) {
+        return CompletableFuture.failedFuture(new ConsensusException(why));
     }
 
     static Callable<Boolean> callable(Chore chore) {

@@ -38,13 +38,9 @@ final class Leadership {
         askedAt = now;
     }
 
-    static <T> CompletableFuture<T> failure(String why) {
-        return CompletableFuture.failedFuture(new ConsensusException(why));
-    }
-
     CompletableFuture<Void> handOver(int node) {
         if (node == self) return CompletableFuture.completedFuture(null);
-        if (!leader.handOver(node)) return failure("node " + node + " is not a voter that has caught up");
+        if (!leader.handOver(node)) return Jobs.refusal("node " + node + " is not a voter that has caught up");
         handOver = new CompletableFuture<>();
         return handOver;
     }
@@ -54,13 +50,13 @@ final class Leadership {
     }
 
     CompletableFuture<Void> remove(int node) {
-        if (node == self) return failure("a leader must hand over before it is removed");
+        if (node == self) return Jobs.refusal("a leader must hand over before it is removed");
         fail(joining.remove(node), "node " + node + " was removed");
-        if (!leader.mayChangeMembers()) return failure("another change of members is under way");
+        if (!leader.mayChangeMembers()) return Jobs.refusal("another change of members is under way");
         Membership rest = log.members().removing(node);
         if (!rest.equals(log.members())) {
             // A change that cannot commit would block the group.
-            if (!leader.hasQuorumWithout(rest, node)) return failure("the other members have no quorum");
+            if (!leader.hasQuorumWithout(rest, node)) return Jobs.refusal("the other members have no quorum");
             leader.changeMembers(rest);
         }
         return leaving.computeIfAbsent(node, _ -> new CompletableFuture<>()).copy();

@@ -192,10 +192,10 @@ final class LocalReplica<A> implements Replica<A> {
                 yield answer(excused ? Request.Answer.AGREED : Request.Answer.NOT_EXCUSED);
             }
             case Request.Compare _ -> run == null
-                    ? Leadership.failure(NOT_RUNNING)
+                    ? Jobs.refusal(NOT_RUNNING)
                     : CompletableFuture.completedFuture(Wire.LINEAGES.encode(lineage));
             case Request.OfCheckpoint part ->
-                run == null ? Leadership.failure(NOT_RUNNING) : run.checkpointer.serve(part);
+                run == null ? Jobs.refusal(NOT_RUNNING) : run.checkpointer.serve(part);
         };
     }
 
@@ -372,14 +372,14 @@ final class LocalReplica<A> implements Replica<A> {
     private CompletableFuture<Void> asLeader(Function<Leadership, CompletableFuture<Void>> action) {
         return whileRunning(running -> {
             Leadership leadership = running.serving();
-            return leadership == null ? Leadership.failure("this replica does not lead") : action.apply(leadership);
+            return leadership == null ? Jobs.refusal("this replica does not lead") : action.apply(leadership);
         });
     }
 
     private CompletableFuture<Void> whileRunning(Function<Run<A>, CompletableFuture<Void>> action) {
         return CompletableFuture.supplyAsync(() -> {
             Run<A> running = run;
-            if (running == null) return Leadership.<Void>failure(NOT_RUNNING);
+            if (running == null) return Jobs.<Void>refusal(NOT_RUNNING);
             CompletableFuture<Void> begun = action.apply(running);
             running.handle(() -> {});
             return begun;

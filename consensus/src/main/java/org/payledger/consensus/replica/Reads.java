@@ -1,14 +1,11 @@
 package org.payledger.consensus.replica;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import org.payledger.runtime.Loop;
 
 /** The reads that wait for a quorum round, and for the entries that were committed when they arrived. */
 final class Reads {
     private record Read(long round, long index, Runnable task, Runnable refused) {}
-
-    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final Loop loop;
     private final ArrayDeque<Read> confirming = new ArrayDeque<>();
@@ -54,7 +51,7 @@ final class Reads {
             } catch (RuntimeException e) {
                 throw Halt.ofStateMachine(e);
             }
-            if (loop.nanoTime() - start > TURN_NANOS) return;
+            if (loop.nanoTime() - start > Applier.TURN_NANOS) return;
         }
     }
 

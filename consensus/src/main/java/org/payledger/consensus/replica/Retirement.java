@@ -35,7 +35,7 @@ final class Retirement {
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(asked).thenCompose(_ -> {
             if (asked.length > 0 && theirs.isEmpty()) {
-                return Leadership.failure("no node that holds group " + site.group() + " answers");
+                return Jobs.refusal("no node that holds group " + site.group() + " answers");
             }
             return site.loop().offload(Loop.Workers.BACKGROUND, Jobs.callable(() -> dispose(site, theirs)));
         });

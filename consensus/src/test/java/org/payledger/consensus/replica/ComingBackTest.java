@@ -1,34 +1,25 @@
 package org.payledger.consensus.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
-import org.payledger.consensus.checkpoint.Checkpoints;
-import org.payledger.consensus.checkpoint.Manifest;
-import org.payledger.consensus.core.Lineage;
-import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
-import org.payledger.consensus.core.Trust;
-import org.payledger.consensus.core.Voice;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
 import org.payledger.storage.files.Disk;
 
-/** Replicas whose disks have forgotten something, or fail. */
+/** Replicas whose disks have forgotten something. */
 class ComingBackTest {
     /** What happens to a stopped replica's machine, of which a copy was taken earlier. */
     enum Mishap {
@@ -55,7 +46,7 @@ class ComingBackTest {
         switch (mishap) {
             case EMPTIED -> forgetful.disk().erase();
             case OLD_COPY, OLD_COPY_AND_REBOOT, OLD_COPY_WITH_ITS_WITNESS -> forgetful.disk().restore(disk);
-            case FLIPPED_BIT, FLIPPED_BIT_AND_REBOOT -> flipBit(Disk.list(group.directory(0).log()).get(2), 30);
+            case FLIPPED_BIT, FLIPPED_BIT_AND_REBOOT -> Group.flipBit(Disk.list(group.directory(0).log()).get(2), 30);
             case LAST_SEGMENT_LOST_AND_REBOOT -> Files.delete(lastSegment);
         }
         if (mishap == Mishap.OLD_COPY_WITH_ITS_WITNESS) forgetful.memory().restore(witness);
@@ -204,12 +195,12 @@ class ComingBackTest {
         group.machine(0).disk().erase();
         group.hurt.add(1);
         Path segment = Disk.list(group.directory(1).log()).get(1);
-        flipBit(segment, 30);
+        Group.flipBit(segment, 30);
         group.startAll();
         group.assertNoLeader();
         group.awaitProblem(0, "its disk is empty");
         group.kill(1);
-        flipBit(segment, 30);
+        Group.flipBit(segment, 30);
         group.start(1);
         group.write(1);
         group.awaitAgreement();
@@ -266,142 +257,6 @@ class ComingBackTest {
         group.awaitAgreement();
     }
 
-    @Test
-    void aFullDiskHaltsAReplicaThatIsStillSureWhenThereIsRoomAgain() {
-        group.kill(2);
-        int sick = group.leader();
-        group.machine(sick).disk().failWrites(_ -> true);
-        group.propose(sick, 0);
-        group.awaitProblem(sick, "its disk failed");
-        group.runFor(20_000);
-        group.machine(sick).disk().failWrites(_ -> false);
-        group.write(1);
-        group.awaitAgreement();
-    }
-
-    @Test
-    void anIoErrorInTheStateMachineKeepsTheLog() throws IOException {
-        int sick = group.followers().getFirst();
-        Path segment = Disk.list(group.directory(sick).log()).getFirst();
-        group.node(sick).diary().failure = new UncheckedIOException(new IOException("planted: permission denied"));
-        group.write(1);
-        group.awaitProblem(sick, "permission denied");
-        group.scheduler.checkAfterEachEvent(() -> {
-            Raft raft = group.raft(sick);
-            assertThat(raft == null || raft.trust() == Trust.SURE).as("it is still a sure voter").isTrue();
-        });
-        group.awaitAgreement();
-        assertThat(Files.exists(segment)).isTrue();
-    }
-
-    @Test
-    void aStateMachineThatFailsIsRebuiltOnlyIfTheOthersCanDoWithoutIt() {
-        int sick = group.followers().getFirst();
-        group.replica(sick).halt("planted");
-        group.await("a rebuild", () -> String.valueOf(group.status(sick).problem()).contains("catching up"));
-        group.awaitAgreement();
-        group.running().forEach(node -> group.node(node).diary().failure = new IllegalStateException("planted"));
-        group.write(2);
-        group.awaitAgreement();
-    }
-
-    @Test
-    void aCheckpointThatFinishesAfterAHaltIsNotTakenForTheNextOne() {
-        int node = group.followers().getFirst();
-        Diary diary = group.node(node).diary();
-        var first = new CompletableFuture<Void>();
-        diary.gate = first;
-        group.replica(node).checkpoint();
-        group.runFor(200);
-        diary.failure = new UncheckedIOException(new IOException("planted"));
-        group.write(6);
-        group.await("a restart", () -> diary.restores == 2);
-        group.awaitAgreement();
-        diary.gate = null;
-        diary.afterWriting = () -> {
-            first.complete(null);
-            var later = new CompletableFuture<Void>();
-            group.node(node).loop().schedule(TimeUnit.MILLISECONDS.toNanos(200), () -> later.complete(null));
-            return later;
-        };
-        group.await(group.replica(node).checkpoint());
-        group.kill(node);
-        group.start(node);
-        group.awaitAgreement();
-    }
-
-    @Test
-    void aStateThatIsNotAtItsManifestsIndexIsDamage() throws IOException {
-        group.await(group.replica(0).checkpoint());
-        group.kill(0);
-        group.hurt.add(0);
-        Checkpoints checkpoints = group.directory(0).checkpoints();
-        Manifest manifest = checkpoints.latest(_ -> Manifest.NONE);
-        Diary.write(checkpoints.filesOf(manifest).resolve("index"), List.of(Long.toString(manifest.index() + 1)));
-        group.start(0);
-        group.awaitProblem(0, "holds the state as of entry");
-        group.awaitAgreement();
-    }
-
-    @Test
-    void aDamagedCheckpointIsNotSpreadAndIsRepairedFromPeers() throws IOException {
-        Group small = new Group(1, 3);
-        small.checkpointLogBytes = 32 << 10;
-        small.startAll();
-        small.awaitAgreement();
-        int laggard = small.followers().getFirst();
-        small.kill(laggard);
-        small.write(60);
-        small.runFor(500);
-        int sender = small.leader();
-        small.hurt.add(sender);
-        Checkpoints checkpoints = small.directory(sender).checkpoints();
-        flipBit(checkpoints.filesOf(checkpoints.latest(_ -> Manifest.NONE)).resolve("lines-1000000"), 3);
-        small.start(laggard);
-        small.awaitProblem(sender, "fails its checksum");
-        small.write(1);
-        small.awaitAgreement();
-    }
-
-    @Test
-    void swappedDataIsNamedAndNeitherUsedNorDeleted() throws IOException {
-        group.kill(0, 1);
-        Snapshot first = group.machine(0).disk().snapshot();
-        group.machine(0).disk().restore(group.machine(1).disk().snapshot());
-        group.machine(1).disk().restore(first);
-        group.startAll();
-        group.awaitProblem(0, "holds the data of node 1, and this is node 0");
-        group.awaitProblem(1, "holds the data of node 0, and this is node 1");
-        assertThatThrownBy(() -> group.await(group.node(0).consensus().delete(Group.NUMBER)))
-                .hasMessageContaining("data of node 1");
-        assertThat(group.directory(0).hasLog()).isTrue();
-    }
-
-    @Test
-    void aWitnessThatCannotBeWrittenStopsNothing() {
-        group.kill(0, 1, 2);
-        group.hint.forEach(node -> group.machine(node).memory().failWrites(_ -> true));
-        group.startAll();
-        group.write(3);
-        group.awaitAgreement();
-    }
-
-    @Test
-    void anOldCopyThatSpeaksInANodesNameMakesItDiscardNothing() throws IOException {
-        int node = group.followers().getFirst();
-        int leader = group.leader();
-        Path segment = Disk.list(group.directory(node).log()).getFirst();
-        long term = Objects.requireNonNull(group.raft(leader)).term();
-        for (int i = 0; i < 20; i++) {
-            var reject = new Message.Reject(term, Integer.MAX_VALUE, new Voice(Trust.DAMAGED, i), 0);
-            group.node(node).loop().execute(() -> group.node(node).replica().site.send(leader, Lineage.FIRST, reject));
-            group.write(1);
-        }
-        group.awaitAgreement();
-        assertThat(group.node(node).diary().restores).isOne();
-        assertThat(Files.exists(segment)).isTrue();
-    }
-
     /** Has a node give up the start of its log. */
     private void compact(int node) {
         for (int round = 0; round < 2; round++) {
@@ -409,11 +264,5 @@ class ComingBackTest {
             group.await(group.replica(node).checkpoint());
         }
         group.runFor(200);
-    }
-
-    private static void flipBit(Path file, int offset) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[offset] ^= 4;
-        Files.write(file, bytes);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +101,12 @@ final class Group {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static void flipBit(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 4;
+        Files.write(file, bytes);
     }
 
     Machine machine(int node) {
