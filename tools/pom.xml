@@ -55,6 +55,10 @@
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-simulator</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

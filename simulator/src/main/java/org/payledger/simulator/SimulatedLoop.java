@@ -116,6 +116,7 @@ final class SimulatedLoop implements Loop {
         }
         turnDue = false;
         if (!tasks.isEmpty() || !stages.isEmpty()) wake();
+        process.turned();
     }
 
     private void runTasks() {

@@ -19,6 +19,7 @@ public final class SimulatedProcess {
     private final Mesh mesh;
     private final List<Runnable> held = new ArrayList<>();
     private Supplier<Grid> grid = () -> Grid.NONE;
+    private Runnable afterTurn = () -> {};
     private boolean alive = true;
     private boolean paused;
 
@@ -42,6 +43,11 @@ public final class SimulatedProcess {
     /** Until this is called, every message goes directly. */
     public void routeBy(Supplier<Grid> next) {
         grid = next;
+    }
+
+    /** Sets an invariant of this process alone, which is checked off its loops after each of their turns. */
+    public void checkAfterEachTurn(Runnable check) {
+        afterTurn = check;
     }
 
     public boolean isAlive() {
@@ -78,6 +84,10 @@ public final class SimulatedProcess {
 
     Mesh mesh() {
         return mesh;
+    }
+
+    void turned() {
+        if (alive) afterTurn.run();
     }
 
     void end() {

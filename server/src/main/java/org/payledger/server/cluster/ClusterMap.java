@@ -147,7 +147,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return silent.state() == State.ACTIVE && room ? Planner.plan(with(silent.with(State.DEAD))) : this;
     }
 
-    ClusterMap draining(int node) {
+    public ClusterMap draining(int node) {
         Member member = member(node);
         if (member.state() == State.DRAINING || member.state() == State.REMOVED) return this;
         var next = with(member.with(State.DRAINING));
@@ -157,7 +157,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /** Raises the number of shards. The new ones are founded and given slots in the background. */
-    ClusterMap withShards(int count) {
+    public ClusterMap withShards(int count) {
         require(count >= placements.size(),
                 "there are already " + placements.size() + " shards, and none can be removed");
         require(count <= MAX_SHARDS, "there can be at most " + MAX_SHARDS + " shards");

@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,10 +44,10 @@ public final class Clients implements AutoCloseable {
     private final int paymentsPerSecond;
     private final SplittableRandom seeds;
     private final EventLoopGroup loops;
-    private final List<Caller> callers = new ArrayList<>();
-    private final Caller readersCaller;
+    private final List<HttpCaller> callers = new ArrayList<>();
+    private final HttpCaller readersCaller;
     private final Readers readers;
-    private final Caller keylessCaller;
+    private final HttpCaller keylessCaller;
     private @Nullable Processors processors;
     private final List<Future<?>> pacers = new ArrayList<>();
     private final List<CompletableFuture<?>> reading = new ArrayList<>();
@@ -63,25 +63,27 @@ public final class Clients implements AutoCloseable {
         loops = LoadClient.newLoops(count + 1);
         var requests = new Requests(webhookSecret);
         for (int i = 0; i < count; i++)
-            callers.add(new Caller(loops.next(), settings, requests, recorder, seeds.split()));
+            callers.add(new HttpCaller(loops.next(), settings, requests, recorder, seeds.split()));
         LoadSettings patient = settings.withConnections(16, 1).withTimeout(Duration.ofSeconds(10));
-        readersCaller = new Caller(loops.next(), patient, requests, recorder, seeds.split());
-        readers = new Readers(readersCaller, recorder);
-        keylessCaller = new Caller(readersCaller.loop(), Caller.withoutKey(settings), requests, recorder,
+        readersCaller = new HttpCaller(loops.next(), patient, requests, recorder, seeds.split());
+        readers = new Readers(readersCaller::call, people, recorder);
+        keylessCaller = new HttpCaller(readersCaller.loop(), HttpCaller.withoutKey(settings), requests, recorder,
                 seeds.split());
     }
 
     /** Whether nothing was ever posted to the ledger. The checks account for all that it holds. */
     public boolean ledgerIsNew(Duration patience) throws InterruptedException, TimeoutException {
         return await(CompletableFuture.supplyAsync(
-                () -> IntStream.range(0, readers.partitions()).allMatch(readers::isEmpty), THREADS), patience);
+                () -> IntStream.range(0, readers.partitions().join())
+                        .allMatch(partition -> readers.isEmpty(partition).join()),
+                THREADS), patience);
     }
 
     public void openAccounts(Duration patience) throws InterruptedException, TimeoutException {
         List<OpenAccount> accounts = people.accounts();
         for (int from = 0, turn = 0; from < accounts.size(); from += BATCH, turn++) {
             List<OpenAccount> batch = accounts.subList(from, Math.min(accounts.size(), from + BATCH));
-            Caller caller = callers.get(turn % callers.size());
+            HttpCaller caller = callers.get(turn % callers.size());
             caller.loop().submit(() -> caller.sendBatch(batch, _ -> {})).sync();
             if (turn % 8 == 7) awaitAnswers(patience);
         }
@@ -91,27 +93,27 @@ public final class Clients implements AutoCloseable {
     /** @param list the list that the cluster heals from, or null if it reads none of ours */
     public void start(int racesPerSecond, @Nullable EventList list) {
         running = true;
-        for (Caller caller : callers) {
+        for (HttpCaller caller : callers) {
             pace(caller, (double) paymentsPerSecond / callers.size(),
                     new StandardMix(caller, people, seeds.split())::nextPayment);
             pace(caller, (double) racesPerSecond / callers.size(), new Races(caller, people, seeds.split())::next);
         }
-        Caller first = callers.getFirst();
-        processors = new Processors(first, recorder, seeds.split(), list);
+        HttpCaller first = callers.getFirst();
+        processors = new Processors(first, people, recorder, seeds.split(), list);
         pace(first, PROCESSOR_STORIES_PER_SECOND, processors::next);
         // A revocation takes seconds, and must not hold up the payments that would share its connection.
         var holders = new KeyHolders(readersCaller, keylessCaller, seeds.split(), () -> running);
         readersCaller.loop().execute(holders::rotate);
         pace(keylessCaller, USES_OF_KEYS_PER_SECOND, holders::use);
         repeat(100, readers::snapshot);
-        repeat(200, random -> readers.statement(random, people));
+        repeat(200, readers::statement);
         repeat(200, readers::statementInTinyPages);
         repeat(1000, readers::payments);
         repeat(3000, random -> readers.balances(random, 1));
         reading.add(CompletableFuture.runAsync(this::followFeed, THREADS));
     }
 
-    /** See {@link Caller#beginOutage}. */
+    /** See {@link HttpCaller#beginOutage}. */
     public void setCutOff(boolean cutOff) {
         callers.forEach(caller -> caller.loop().execute(cutOff ? caller::beginOutage : caller::endOutage));
     }
@@ -144,7 +146,7 @@ public final class Clients implements AutoCloseable {
     /** Creates an API key that can only read, and returns its secret. */
     public String newReadOnlyKey() {
         Operation.CreateApiKey create = Operation.CreateApiKey.random("read-only");
-        readers.call(create);
+        readersCaller.call(create).join();
         return create.secret();
     }
 
@@ -163,20 +165,13 @@ public final class Clients implements AutoCloseable {
             if (operation instanceof Operation.PlaceHold) operations.add(new Operation.ReadHold(id));
         }
         Iterator<Operation> work = operations.iterator();
-        for (Caller caller : callers) {
+        for (HttpCaller caller : callers) {
             caller.loop().submit(() -> IntStream.range(0, READ_BACK_IN_FLIGHT).forEach(_ -> sendNext(caller, work)))
                     .sync();
         }
         Duration longer = patience.plusMillis(operations.size() / 2);
         awaitAnswers(longer);
-        RandomGenerator random = seeds.split();
-        return await(CompletableFuture.supplyAsync(() -> {
-            readers.balances(random, Integer.MAX_VALUE);
-            readers.exceptions();
-            readers.snapshot(random);
-            readers.balances(random, 1);
-            return IntStream.range(0, readers.partitions()).parallel().mapToObj(this::wholePartition).toList();
-        }, THREADS), longer);
+        return await(readers.everything(seeds.split()), longer);
     }
 
     /** The latest attempt that got no final answer, as evidence when the run cannot finish. */
@@ -185,13 +180,7 @@ public final class Clients implements AutoCloseable {
                 .map(Exchange::toString).orElse("none");
     }
 
-    private List<Transaction> wholePartition(int partition) {
-        List<Transaction> rows = new ArrayList<>();
-        readers.new Follower(partition).catchUp(rows::add);
-        return rows;
-    }
-
-    private static void sendNext(Caller caller, Iterator<Operation> work) {
+    private static void sendNext(HttpCaller caller, Iterator<Operation> work) {
         Operation next;
         synchronized (work) {
             if (!work.hasNext()) return;
@@ -201,7 +190,7 @@ public final class Clients implements AutoCloseable {
     }
 
     /** Open loop: steps that fall due while the cluster is stalled are still taken. */
-    private void pace(Caller caller, double perSecond, Runnable step) {
+    private void pace(HttpCaller caller, double perSecond, Runnable step) {
         double perNano = perSecond / 1e9;
         long start = recorder.now();
         long[] taken = {0};
@@ -211,11 +200,11 @@ public final class Clients implements AutoCloseable {
         }, 1, 1, MILLISECONDS));
     }
 
-    private void repeat(long pauseMillis, Consumer<RandomGenerator> read) {
+    private void repeat(long pauseMillis, Function<RandomGenerator, CompletableFuture<Void>> read) {
         RandomGenerator random = seeds.split();
         reading.add(CompletableFuture.runAsync(() -> {
             while (running) {
-                read.accept(random);
+                read.apply(random).join();
                 LockSupport.parkNanos(MILLISECONDS.toNanos(pauseMillis));
             }
         }, THREADS));
@@ -224,7 +213,7 @@ public final class Clients implements AutoCloseable {
     private void followFeed() {
         List<CompletableFuture<?>> followers = new ArrayList<>();
         while (running) {
-            for (int known = readers.partitions(); followers.size() < known;) {
+            for (int known = readers.partitions().join(); followers.size() < known;) {
                 int partition = followers.size();
                 followers.add(CompletableFuture.runAsync(() -> follow(partition), THREADS));
             }
@@ -237,7 +226,7 @@ public final class Clients implements AutoCloseable {
         Readers.Follower follower = readers.new Follower(partition);
         List<Integer> rows = new ArrayList<>();
         while (running) {
-            follower.catchUp(row -> rows.add(row.hashCode()));
+            follower.catchUp(row -> rows.add(row.hashCode())).join();
             LockSupport.parkNanos(MILLISECONDS.toNanos(50));
         }
         recorder.listings().add(new Listing.FollowedFeed(partition, rows));
@@ -245,13 +234,13 @@ public final class Clients implements AutoCloseable {
 
     private void awaitAnswers(Duration patience) throws InterruptedException, TimeoutException {
         long deadline = recorder.now() + patience.toNanos();
-        List<Caller> all = Stream.concat(callers.stream(), Stream.of(readersCaller, keylessCaller)).toList();
-        for (Caller caller : all) {
+        List<HttpCaller> all = Stream.concat(callers.stream(), Stream.of(readersCaller, keylessCaller)).toList();
+        for (HttpCaller caller : all) {
             caller.loop().submit(() -> {}).sync();
             while (caller.unfinished() > 0) {
                 if (recorder.now() > deadline)
                     throw new TimeoutException(
-                            all.stream().mapToLong(Caller::unfinished).sum() + " requests have no answer");
+                            all.stream().mapToLong(HttpCaller::unfinished).sum() + " requests have no answer");
                 Thread.sleep(5);
             }
         }

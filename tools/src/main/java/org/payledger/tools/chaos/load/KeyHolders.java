@@ -18,8 +18,8 @@ final class KeyHolders {
     /** A long run must stay within the ledger's limit on keys. */
     private static final int MOST_KEYS = 900;
 
-    private final Caller admin;
-    private final Caller holder;
+    private final HttpCaller admin;
+    private final HttpCaller holder;
     private final RandomGenerator random;
     private final BooleanSupplier running;
     private int created;
@@ -27,7 +27,7 @@ final class KeyHolders {
     private @Nullable String revoked;
 
     /** @param holder a caller with no key of its own */
-    KeyHolders(Caller admin, Caller holder, RandomGenerator random, BooleanSupplier running) {
+    KeyHolders(HttpCaller admin, HttpCaller holder, RandomGenerator random, BooleanSupplier running) {
         this.admin = admin;
         this.holder = holder;
         this.random = random;

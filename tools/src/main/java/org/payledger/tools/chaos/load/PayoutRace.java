@@ -2,7 +2,6 @@ package org.payledger.tools.chaos.load;
 
 import static org.payledger.tools.chaos.load.Population.CONTENDED;
 import static org.payledger.tools.chaos.load.Population.newId;
-import static org.payledger.tools.chaos.load.Population.shopper;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +30,14 @@ final class PayoutRace {
     private static final long PAYOUT = 100;
 
     private final Caller caller;
+    private final Population people;
     private final RandomGenerator random;
     private final String merchant;
     private final List<String> payments = new ArrayList<>();
 
-    PayoutRace(Caller caller, RandomGenerator random) {
+    PayoutRace(Caller caller, Population people, RandomGenerator random) {
         this.caller = caller;
+        this.people = people;
         this.random = random;
         merchant = "racer-" + newId(random);
     }
@@ -44,9 +45,10 @@ final class PayoutRace {
     void start() {
         caller.send(new OpenAccount(merchant, "merchant", CONTENDED, 0, 0), _ -> {
             for (int i = 0; i < PAYMENTS; i++) {
-                caller.send(new Pay(newId(random), shopper(random), merchant, PRICE, 0, CONTENDED, null), reply -> {
-                    if (reply.succeeded()) paid(reply.as(Created.class).id());
-                });
+                caller.send(new Pay(newId(random), people.shopper(random), merchant, PRICE, 0, CONTENDED, null),
+                        reply -> {
+                            if (reply.succeeded()) paid(reply.as(Created.class).id());
+                        });
             }
         });
     }
@@ -75,7 +77,7 @@ final class PayoutRace {
         return switch (random.nextInt(10)) {
             case 0 -> new Transfer(key, merchant, FUNDING, PAYOUT, CONTENDED);
             case 1 -> new Refund(key, payments.get(random.nextInt(2)), key, PAYOUT);
-            default -> new MultiLeg(key, List.of(new Entry(shopper(random), -PAYOUT - 1, CONTENDED),
+            default -> new MultiLeg(key, List.of(new Entry(people.shopper(random), -PAYOUT - 1, CONTENDED),
                     new Entry(merchant, -PAYOUT, CONTENDED), new Entry(FUNDING, 2 * PAYOUT + 1, CONTENDED)));
         };
     }

@@ -11,25 +11,26 @@ import org.payledger.tools.chaos.history.Operation.Pay;
  * The accounts of a run: many rich ones in dollars for the standard mix, and a few in euros that are always close to
  * empty. Shoppers are rich euro customers on every shard, so that the small merchants are split.
  */
-public record Population(int customers, int merchants) {
+public record Population(int customers, int merchants, int smallCustomers, int smallMerchants, int shoppers) {
     static final String PLAIN = "USD";
     static final String CONTENDED = "EUR";
-    private static final int SMALL_CUSTOMERS = 12;
-    private static final int SMALL_MERCHANTS = 6;
-    private static final int SHOPPERS = 64;
     private static final long RICH = 1_000_000_000_000L;
 
-    List<OpenAccount> accounts() {
+    public Population(int customers, int merchants) {
+        this(customers, merchants, 12, 6, 64);
+    }
+
+    public List<OpenAccount> accounts() {
         List<OpenAccount> all = new ArrayList<>();
         for (int i = 0; i < customers; i++)
             all.add(new OpenAccount("c" + i, "customer", PLAIN, RICH, 0));
         for (int i = 0; i < merchants; i++)
             all.add(new OpenAccount("m" + i, "merchant", PLAIN, 0, 0));
-        for (int i = 0; i < SHOPPERS; i++)
+        for (int i = 0; i < shoppers; i++)
             all.add(new OpenAccount("shopper" + i, "customer", CONTENDED, RICH, 0));
-        for (int i = 0; i < SMALL_CUSTOMERS; i++)
+        for (int i = 0; i < smallCustomers; i++)
             all.add(new OpenAccount("small-c" + i, "customer", CONTENDED, 2000, i % 3 == 0 ? 500 : 0));
-        for (int i = 0; i < SMALL_MERCHANTS; i++)
+        for (int i = 0; i < smallMerchants; i++)
             all.add(new OpenAccount("small-m" + i, "merchant", CONTENDED, 0, i % 3 == 0 ? 500 : 0));
         return all;
     }
@@ -49,19 +50,19 @@ public record Population(int customers, int merchants) {
         return "m" + ((int) Math.pow(merchants + 1, random.nextDouble()) - 1);
     }
 
-    static String shopper(RandomGenerator random) {
-        return "shopper" + random.nextInt(SHOPPERS);
+    String shopper(RandomGenerator random) {
+        return "shopper" + random.nextInt(shoppers);
     }
 
-    static String smallCustomer(RandomGenerator random) {
-        return "small-c" + random.nextInt(SMALL_CUSTOMERS);
+    String smallCustomer(RandomGenerator random) {
+        return "small-c" + random.nextInt(smallCustomers);
     }
 
-    static String smallMerchant(RandomGenerator random) {
-        return "small-m" + random.nextInt(SMALL_MERCHANTS);
+    String smallMerchant(RandomGenerator random) {
+        return "small-m" + random.nextInt(smallMerchants);
     }
 
-    static String small(RandomGenerator random) {
+    String small(RandomGenerator random) {
         return random.nextBoolean() ? smallCustomer(random) : smallMerchant(random);
     }
 

@@ -2,8 +2,6 @@ package org.payledger.tools.chaos.load;
 
 import static org.payledger.tools.chaos.load.Population.CONTENDED;
 import static org.payledger.tools.chaos.load.Population.newId;
-import static org.payledger.tools.chaos.load.Population.shopper;
-import static org.payledger.tools.chaos.load.Population.smallMerchant;
 
 import java.util.List;
 import java.util.Set;
@@ -26,14 +24,16 @@ final class Processors {
     private static final Reply NEVER_PUSHED = Reply.none("listed, and never pushed");
 
     private final Caller caller;
+    private final Population people;
     private final Recorder recorder;
     private final RandomGenerator random;
     private final @Nullable EventList list;
     private final Set<String> unhealed = ConcurrentHashMap.newKeySet();
 
     /** @param list null if the cluster reads none of ours */
-    Processors(Caller caller, Recorder recorder, RandomGenerator random, @Nullable EventList list) {
+    Processors(Caller caller, Population people, Recorder recorder, RandomGenerator random, @Nullable EventList list) {
         this.caller = caller;
+        this.people = people;
         this.recorder = recorder;
         this.random = random;
         this.list = list;
@@ -87,7 +87,8 @@ final class Processors {
 
     private void whenPaid(BiConsumer<Pay, String> then) {
         long amount = random.nextLong(10, 1000);
-        var pay = new Pay(newId(random), shopper(random), smallMerchant(random), amount, amount / 10, CONTENDED, null);
+        var pay = new Pay(newId(random), people.shopper(random), people.smallMerchant(random), amount, amount / 10,
+                CONTENDED, null);
         caller.send(pay, reply -> {
             if (reply.succeeded()) then.accept(pay, reply.as(Created.class).id());
         });

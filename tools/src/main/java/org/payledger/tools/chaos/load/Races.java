@@ -3,10 +3,6 @@ package org.payledger.tools.chaos.load;
 import static org.payledger.tools.chaos.load.Population.CONTENDED;
 import static org.payledger.tools.chaos.load.Population.PLAIN;
 import static org.payledger.tools.chaos.load.Population.newId;
-import static org.payledger.tools.chaos.load.Population.shopper;
-import static org.payledger.tools.chaos.load.Population.small;
-import static org.payledger.tools.chaos.load.Population.smallCustomer;
-import static org.payledger.tools.chaos.load.Population.smallMerchant;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,19 +29,35 @@ import org.payledger.tools.chaos.history.Views.Created;
 import org.payledger.tools.chaos.history.Views.Entry;
 
 /** Short stories in which requests race each other on a few nearly empty accounts. */
-record Races(Caller caller, Population people, RandomGenerator random) {
+public record Races(Caller caller, Population people, RandomGenerator random) {
     private static final String FUNDING = "funding:" + CONTENDED;
 
+    /** A story, and how often it is told beside the others. */
+    public record Story(int weight, Runnable tell) {
+        public static void tellOneOf(List<Story> stories, RandomGenerator random) {
+            int left = random.nextInt(stories.stream().mapToInt(Story::weight).sum());
+            for (Story story : stories) {
+                left -= story.weight;
+                if (left >= 0) continue;
+                story.tell.run();
+                return;
+            }
+        }
+    }
+
+    public List<Story> stories() {
+        return List.of(new Story(16, this::eventfulPayment), new Story(8, this::earlyFacts), new Story(8, this::topUp),
+                new Story(8, this::racingPayouts), new Story(8, this::reversedTransfer), new Story(8, this::multiLeg),
+                new Story(8, this::racingRefunds), new Story(8, this::hold), new Story(8, this::reusedKey),
+                new Story(8, this::newAccount), new Story(8, this::batch), new Story(8, this::wrongAccounts),
+                new Story(16, this::read), new Story(8, this::unnamedRefunds),
+                new Story(8, this::refundOfFailingPayment),
+                new Story(8, this::burst), new Story(2, this::longHold),
+                new Story(1, () -> new PayoutRace(caller, people, random).start()));
+    }
+
     void next() {
-        List<Runnable> stories = List.of(this::eventfulPayment, this::eventfulPayment, this::earlyFacts, this::topUp,
-                this::racingPayouts, this::reversedTransfer, this::multiLeg, this::racingRefunds, this::hold,
-                this::reusedKey, this::newAccount, this::batch, this::wrongAccounts, this::read, this::read);
-        stories.get(random.nextInt(stories.size())).run();
-        if (random.nextInt(stories.size()) == 0) unnamedRefunds();
-        if (random.nextInt(stories.size()) == 0) refundOfFailingPayment();
-        if (random.nextInt(stories.size()) == 0) burst();
-        if (random.nextInt(4 * stories.size()) == 0) longHold();
-        if (random.nextInt(8 * stories.size()) == 0) new PayoutRace(caller, random).start();
+        Story.tellOneOf(stories(), random);
     }
 
     /** Facts come in any order, repeat and contradict each other, often after the merchant was paid out. */
@@ -66,13 +78,13 @@ record Races(Caller caller, Population people, RandomGenerator random) {
     }
 
     private void topUp() {
-        String customer = smallCustomer(random);
+        String customer = people.smallCustomer(random);
         caller.send(new Transfer(key(customer), FUNDING, customer, random.nextLong(1, 3000), CONTENDED),
                 _ -> caller.send(new ReadAccount(customer, null)));
     }
 
     private void racingPayouts() {
-        String account = random.nextInt(8) == 0 ? "fees:" + CONTENDED : small(random);
+        String account = random.nextInt(8) == 0 ? "fees:" + CONTENDED : people.small(random);
         caller.send(new ReadAccount(account, null), reply -> {
             long available = reply.succeeded() ? reply.as(Account.class).available() : 0;
             times(2, 3, () -> caller.send(new Transfer(key(account), account, FUNDING,
@@ -81,20 +93,21 @@ record Races(Caller caller, Population people, RandomGenerator random) {
     }
 
     private void reversedTransfer() {
-        String from = smallMerchant(random);
-        whenApplied(new Transfer(key(from), from, smallCustomer(random), amount(), CONTENDED), this::perhapsReverse);
+        String from = people.smallMerchant(random);
+        whenApplied(new Transfer(key(from), from, people.smallCustomer(random), amount(), CONTENDED),
+                this::perhapsReverse);
     }
 
     private void multiLeg() {
-        String customer = smallCustomer(random);
-        String merchant = smallMerchant(random);
+        String customer = people.smallCustomer(random);
+        String merchant = people.smallMerchant(random);
         long first = amount();
         long second = amount();
         List<Entry> legs = switch (random.nextInt(3)) {
             case 0 -> List.of(new Entry(customer, -first - second, CONTENDED), new Entry(merchant, first, CONTENDED),
                     new Entry("fees:" + CONTENDED, second, CONTENDED));
             case 1 -> List.of(new Entry(customer, -first, CONTENDED), new Entry(merchant, -second, CONTENDED),
-                    new Entry(shopper(random), first + second, CONTENDED));
+                    new Entry(people.shopper(random), first + second, CONTENDED));
             default -> List.of(new Entry(customer, -first, CONTENDED), new Entry(FUNDING, first, CONTENDED),
                     new Entry("funding:" + PLAIN, -second, PLAIN), new Entry(people.customer(random), second, PLAIN));
         };
@@ -148,8 +161,8 @@ record Races(Caller caller, Population people, RandomGenerator random) {
     }
 
     private void hold() {
-        String customer = smallCustomer(random);
-        var hold = new PlaceHold(key(customer), customer, smallMerchant(random), amount(), CONTENDED,
+        String customer = people.smallCustomer(random);
+        var hold = new PlaceHold(key(customer), customer, people.smallMerchant(random), amount(), CONTENDED,
                 random.nextInt(1, 3));
         whenApplied(hold, id -> {
             caller.send(new ReadAccount(customer, null));
@@ -166,8 +179,8 @@ record Races(Caller caller, Population people, RandomGenerator random) {
 
     /** It is open through a fault, and no jump of the clocks may end it. */
     private void longHold() {
-        String customer = shopper(random);
-        var hold = new PlaceHold(key(customer), customer, smallMerchant(random), amount(), CONTENDED, 86_400);
+        String customer = people.shopper(random);
+        var hold = new PlaceHold(key(customer), customer, people.smallMerchant(random), amount(), CONTENDED, 86_400);
         whenApplied(hold, id -> caller.later(random.nextInt(5000),
                 () -> caller.send(new Capture(newId(random), id, hold.amount(), 0))));
     }
@@ -177,9 +190,10 @@ record Races(Caller caller, Population people, RandomGenerator random) {
         Pay pay = payment();
         caller.send(pay);
         times(1, 3, () -> soon(() -> caller.send(switch (random.nextInt(4)) {
-            case 0 -> new Transfer(pay.key(), FUNDING, smallCustomer(random), pay.amount(), CONTENDED);
+            case 0 -> new Transfer(pay.key(), FUNDING, people.smallCustomer(random), pay.amount(), CONTENDED);
             case 1 -> new Pay(pay.key(), pay.customer(), pay.merchant(), pay.amount(), pay.fee(), CONTENDED, "other");
-            default -> new Pay(pay.key(), shopper(random), pay.merchant(), pay.amount(), pay.fee(), CONTENDED, null);
+            default ->
+                new Pay(pay.key(), people.shopper(random), pay.merchant(), pay.amount(), pay.fee(), CONTENDED, null);
         })));
     }
 
@@ -190,7 +204,8 @@ record Races(Caller caller, Population people, RandomGenerator random) {
                 () -> soon(() -> caller.send(new OpenAccount(id, "merchant", CONTENDED, random.nextInt(2) * 100L, 0),
                         _ -> caller.send(new ReadAccount(id, null)))));
         times(1, 3,
-                () -> soon(() -> caller.send(new Pay(newId(random), shopper(random), id, amount(), 0, CONTENDED, null),
+                () -> soon(() -> caller.send(
+                        new Pay(newId(random), people.shopper(random), id, amount(), 0, CONTENDED, null),
                         _ -> caller.send(new ReadAccount(id, null)))));
     }
 
@@ -204,19 +219,19 @@ record Races(Caller caller, Population people, RandomGenerator random) {
 
     /** Rows that share one time, so that a page of a statement often ends among them. */
     private void burst() {
-        String customer = shopper(random);
-        String merchant = smallMerchant(random);
+        String customer = people.shopper(random);
+        String merchant = people.smallMerchant(random);
         caller.sendBatch(Stream.generate(() -> new Pay("{" + customer + "}" + newId(random), customer, merchant,
                 random.nextLong(1, 10), 0, CONTENDED, null)).limit(4).toList(), _ -> {});
     }
 
     private void wrongAccounts() {
-        String merchant = random.nextBoolean() ? people.merchant(random) : smallCustomer(random);
-        caller.send(new Pay(newId(random), shopper(random), merchant, amount(), 0, CONTENDED, null));
+        String merchant = random.nextBoolean() ? people.merchant(random) : people.smallCustomer(random);
+        caller.send(new Pay(newId(random), people.shopper(random), merchant, amount(), 0, CONTENDED, null));
     }
 
     private void read() {
-        String account = small(random);
+        String account = people.small(random);
         caller.send(new ReadAccount(switch (random.nextInt(10)) {
             case 0 -> "owed:" + account;
             case 1 -> List.of("fees:", "funding:", "disputes:").get(random.nextInt(3)) + CONTENDED;
@@ -233,9 +248,9 @@ record Races(Caller caller, Population people, RandomGenerator random) {
     }
 
     private Pay payment() {
-        String customer = random.nextBoolean() ? shopper(random) : smallCustomer(random);
+        String customer = random.nextBoolean() ? people.shopper(random) : people.smallCustomer(random);
         long amount = amount();
-        return new Pay(key(customer), customer, smallMerchant(random), amount,
+        return new Pay(key(customer), customer, people.smallMerchant(random), amount,
                 random.nextInt(20) == 0 ? amount : random.nextLong(amount / 4 + 1), CONTENDED, null);
     }
 

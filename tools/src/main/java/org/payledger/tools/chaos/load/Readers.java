@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
@@ -23,100 +25,124 @@ import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.chaos.history.Window;
 import tools.jackson.databind.JsonNode;
 
-/** Takes snapshots and reads paged lists. Each method blocks, and retries a page until some node answers it. */
-final class Readers {
+/** Takes snapshots and reads paged lists. Each page is retried until some node answers it. */
+public final class Readers {
     private static final int FULL_PAGE = 1000;
+    private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
 
     /** Reads one partition of the feed, resuming where it left off. */
-    final class Follower {
+    public final class Follower {
         private final int partition;
         private @Nullable String cursor;
 
-        Follower(int partition) {
+        public Follower(int partition) {
             this.partition = partition;
         }
 
-        void catchUp(Consumer<Transaction> reader) {
-            JsonNode page;
-            do {
-                page = page("/v1/feed/" + partition + "?limit=" + FULL_PAGE, cursor);
+        public CompletableFuture<Void> catchUp(Consumer<Transaction> reader) {
+            return page("/v1/feed/" + partition + "?limit=" + fullPage, cursor).thenCompose(page -> {
                 page.path("data").forEach(row -> reader.accept(JSON.treeToValue(row, Transaction.class)));
                 cursor = page.path("next_cursor").stringValue(cursor);
-            } while (!page.path("data").isEmpty());
+                return page.path("data").isEmpty() ? NOTHING : catchUp(reader);
+            });
         }
     }
 
-    private final Caller caller;
+    private final Function<Operation, CompletableFuture<Reply>> caller;
+    private final Population people;
     private final Recorder recorder;
+    private final int fullPage;
     private final List<Instant> snapshots = new CopyOnWriteArrayList<>();
 
-    Readers(Caller caller, Recorder recorder) {
+    Readers(Function<Operation, CompletableFuture<Reply>> caller, Population people, Recorder recorder) {
+        this(caller, people, recorder, FULL_PAGE);
+    }
+
+    /** @param fullPage how many rows to ask for at once, of a list that is read whole */
+    public Readers(Function<Operation, CompletableFuture<Reply>> caller, Population people, Recorder recorder,
+            int fullPage) {
         this.caller = caller;
+        this.people = people;
         this.recorder = recorder;
+        this.fullPage = fullPage;
     }
 
-    int partitions() {
-        return page("/v1/feed", null).path("partitions").asInt(0);
+    CompletableFuture<Integer> partitions() {
+        return page("/v1/feed", null).thenApply(page -> page.path("partitions").asInt(0));
     }
 
-    boolean isEmpty(int partition) {
-        return page("/v1/feed/" + partition + "?limit=1", null).path("data").isEmpty();
+    CompletableFuture<Boolean> isEmpty(int partition) {
+        return page("/v1/feed/" + partition + "?limit=1", null).thenApply(page -> page.path("data").isEmpty());
     }
 
     /** Takes a snapshot, and reads an account as of it or of an earlier one. */
-    void snapshot(RandomGenerator random) {
-        Reply reply = call(new Operation.TakeSnapshot());
-        if (!reply.succeeded()) return;
-        snapshots.add(reply.as(Snapshot.class).asOf());
-        call(new Operation.ReadAccount(Population.small(random), recentSnapshot(random, 20)));
+    public CompletableFuture<Void> snapshot(RandomGenerator random) {
+        return caller.apply(new Operation.TakeSnapshot()).thenCompose(reply -> {
+            if (!reply.succeeded()) return NOTHING;
+            snapshots.add(reply.as(Snapshot.class).asOf());
+            return caller.apply(new Operation.ReadAccount(people.small(random), recentSnapshot(random, 20)))
+                    .thenRun(() -> {});
+        });
     }
 
     /** Lists every balance as of one of the latest snapshots. */
-    void balances(RandomGenerator random, int among) {
+    public CompletableFuture<Void> balances(RandomGenerator random, int among) {
         Instant asOf = recentSnapshot(random, among);
-        if (asOf == null) return;
-        List<JsonNode> pages = pages("/v1/balances?limit=" + FULL_PAGE + "&as_of=" + asOf);
-        recorder.listings().add(new Listing.Balances(asOf, rows(pages, Balance.class)));
+        if (asOf == null) return NOTHING;
+        return pages("/v1/balances?limit=" + fullPage + "&as_of=" + asOf)
+                .thenAccept(pages -> recorder.listings().add(new Listing.Balances(asOf, rows(pages, Balance.class))));
     }
 
     /** Reads a recent stretch of a statement in small pages, or now and then a small account's whole statement. */
-    void statement(RandomGenerator random, Population people) {
+    public CompletableFuture<Void> statement(RandomGenerator random) {
         boolean whole = random.nextInt(5) == 0;
-        String account = whole || random.nextBoolean() ? Population.small(random) : people.merchant(random);
+        String account = whole || random.nextBoolean() ? people.small(random) : people.merchant(random);
         Instant from = whole ? null : recentSnapshot(random, 5);
-        int limit = from == null ? FULL_PAGE : random.nextInt(5, 100);
-        statement(account, from, limit);
+        return statement(account, from, from == null ? fullPage : random.nextInt(5, 100));
     }
 
     /** Reads a busy account's latest rows a few at a time, so that pages end wherever they can. */
-    void statementInTinyPages(RandomGenerator random) {
+    public CompletableFuture<Void> statementInTinyPages(RandomGenerator random) {
         Instant from = recentSnapshot(random, 5);
-        if (from != null) statement(Population.smallMerchant(random), from, random.nextInt(1, 4));
+        return from == null ? NOTHING : statement(people.smallMerchant(random), from, random.nextInt(1, 4));
     }
 
-    private void statement(String account, @Nullable Instant from, int limit) {
+    private CompletableFuture<Void> statement(String account, @Nullable Instant from, int limit) {
         long start = recorder.now();
-        List<JsonNode> pages = pages(
-                "/v1/accounts/" + account + "/entries?limit=" + limit + (from == null ? "" : "&from=" + from));
-        JsonNode last = pages.getLast();
-        if (!last.has("as_of")) return;
-        recorder.listings().add(new Listing.Statement(new Window(start, recorder.now()), account, from,
-                Instant.parse(last.get("as_of").asString()), last.get("opening_balance").asLong(),
-                last.get("closing_balance").asLong(), rows(pages, StatementRow.class)));
+        return pages("/v1/accounts/" + account + "/entries?limit=" + limit + (from == null ? "" : "&from=" + from))
+                .thenAccept(pages -> {
+                    JsonNode last = pages.getLast();
+                    if (!last.has("as_of")) return;
+                    recorder.listings().add(new Listing.Statement(new Window(start, recorder.now()), account, from,
+                            Instant.parse(last.get("as_of").asString()), last.get("opening_balance").asLong(),
+                            last.get("closing_balance").asLong(), rows(pages, StatementRow.class)));
+                });
     }
 
-    void payments(RandomGenerator random) {
+    public CompletableFuture<Void> payments(RandomGenerator random) {
         boolean merchant = random.nextBoolean();
-        String account = merchant ? Population.smallMerchant(random) : Population.smallCustomer(random);
+        String account = merchant ? people.smallMerchant(random) : people.smallCustomer(random);
         long start = recorder.now();
-        List<JsonNode> pages = pages("/v1/payments?limit=200&" + (merchant ? "merchant=" : "customer=") + account);
-        List<String> ids = rows(pages, JsonNode.class).stream().map(row -> row.get("id").asString()).toList();
-        recorder.listings().add(new Listing.Payments(new Window(start, recorder.now()), account, ids));
+        return pages(
+                "/v1/payments?limit=" + Math.min(200, fullPage) + (merchant ? "&merchant=" : "&customer=") + account)
+                .thenApply(pages -> rows(pages, JsonNode.class).stream().map(row -> row.get("id").asString()).toList())
+                .thenAccept(ids -> recorder.listings()
+                        .add(new Listing.Payments(new Window(start, recorder.now()), account, ids)));
     }
 
-    void exceptions() {
-        recorder.listings()
-                .add(new Listing.Exceptions(rows(pages("/v1/exceptions?limit=" + FULL_PAGE), OpenException.class)));
+    /** Once every write has its answer: lists old and new balances and the exceptions, and returns the whole feed. */
+    public CompletableFuture<List<List<Transaction>>> everything(RandomGenerator random) {
+        return balances(random, Integer.MAX_VALUE).thenCompose(_ -> pages("/v1/exceptions?limit=" + fullPage))
+                .thenAccept(pages -> recorder.listings().add(new Listing.Exceptions(rows(pages, OpenException.class))))
+                .thenCompose(_ -> snapshot(random)).thenCompose(_ -> balances(random, 1))
+                .thenCompose(_ -> partitions()).thenCompose(this::feed);
+    }
+
+    private CompletableFuture<List<List<Transaction>>> feed(int partitions) {
+        var feed = IntStream.range(0, partitions).<List<Transaction>>mapToObj(_ -> new ArrayList<>()).toList();
+        return CompletableFuture.allOf(IntStream.range(0, partitions)
+                .mapToObj(partition -> new Follower(partition).catchUp(feed.get(partition)::add))
+                .toArray(CompletableFuture<?>[]::new)).thenApply(_ -> feed);
     }
 
     private @Nullable Instant recentSnapshot(RandomGenerator random, int among) {
@@ -124,14 +150,16 @@ final class Readers {
         return count == 0 ? null : snapshots.get(count - 1 - random.nextInt(Math.min(count, among)));
     }
 
-    private List<JsonNode> pages(String path) {
-        List<JsonNode> pages = new ArrayList<>();
-        String cursor = null;
-        do {
-            pages.add(page(path, cursor));
-            cursor = pages.getLast().path("next_cursor").stringValue(null);
-        } while (cursor != null);
-        return pages;
+    private CompletableFuture<List<JsonNode>> pages(String path) {
+        return pages(path, null, new ArrayList<>());
+    }
+
+    private CompletableFuture<List<JsonNode>> pages(String path, @Nullable String cursor, List<JsonNode> pages) {
+        return page(path, cursor).thenCompose(page -> {
+            pages.add(page);
+            String next = page.path("next_cursor").stringValue(null);
+            return next == null ? CompletableFuture.completedFuture(pages) : pages(path, next, pages);
+        });
     }
 
     private static <T> List<T> rows(List<JsonNode> pages, Class<T> type) {
@@ -140,15 +168,8 @@ final class Readers {
     }
 
     /** A refused page reads as an empty one; the checker reports the refusal. */
-    private JsonNode page(String path, @Nullable String cursor) {
-        return call(
-                new Operation.ReadPage(cursor == null ? path : path + "&cursor=" + URLEncoder.encode(cursor, UTF_8)))
-                .as(JsonNode.class);
-    }
-
-    Reply call(Operation operation) {
-        var reply = new CompletableFuture<Reply>();
-        caller.loop().execute(() -> caller.send(operation, reply::complete));
-        return reply.join();
+    private CompletableFuture<JsonNode> page(String path, @Nullable String cursor) {
+        String target = cursor == null ? path : path + "&cursor=" + URLEncoder.encode(cursor, UTF_8);
+        return caller.apply(new Operation.ReadPage(target)).thenApply(reply -> reply.as(JsonNode.class));
     }
 }

@@ -13,8 +13,8 @@ import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Views.Created;
 
 /** Everyday traffic, in the benchmark's proportions. Reads follow the payment that they must reflect. */
-record StandardMix(Caller caller, Population people, RandomGenerator random) {
-    void nextPayment() {
+public record StandardMix(Caller caller, Population people, RandomGenerator random) {
+    public void nextPayment() {
         Pay pay = people.payment(random);
         caller.send(pay, reply -> {
             if (reply.succeeded()) followUp(pay, reply.as(Created.class).id());

@@ -24,7 +24,7 @@ public final class Teller implements AutoCloseable {
 
     public Teller(LoadSettings settings, String webhookSecret, Recorder recorder) {
         client = new LoadClient(loops.next(), settings);
-        keyless = new LoadClient(loops.next(), Caller.withoutKey(settings));
+        keyless = new LoadClient(loops.next(), HttpCaller.withoutKey(settings));
         requests = new Requests(webhookSecret);
         this.recorder = recorder;
     }
@@ -57,7 +57,7 @@ public final class Teller implements AutoCloseable {
 
     private static Reply send(LoadClient through, int node, Request request) {
         var reply = new CompletableFuture<Reply>();
-        through.sendTo(node, request, response -> reply.complete(Caller.reply(response)));
+        through.sendTo(node, request, response -> reply.complete(HttpCaller.reply(response)));
         return reply.join();
     }
 
