@@ -18,6 +18,11 @@ public final class Codec<T> {
         return new Codec<>(Coders.of(type));
     }
 
+    /** The byte that a member of a sealed interface starts with. */
+    public static int tagOf(Class<?> member) {
+        return member.getAnnotation(Tag.class).value();
+    }
+
     public byte[] encode(T value) {
         Encoder out = new Encoder(96);
         write(out, value);

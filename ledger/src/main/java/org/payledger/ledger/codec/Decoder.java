@@ -10,15 +10,41 @@ public final class Decoder {
     /** Half of all text is a currency's three capitals, which are made once. Threads that race make equal strings. */
     private static final @Nullable String[] CODES = new String[1 << 15];
 
-    private final byte[] bytes;
+    private byte[] bytes;
     private int at;
+    private int end;
 
     public Decoder(byte[] bytes) {
         this.bytes = bytes;
+        end = bytes.length;
+    }
+
+    /** Starts again, on a part of an array. */
+    public Decoder reset(byte[] source, int from, int length) {
+        bytes = source;
+        at = from;
+        end = from + length;
+        return this;
+    }
+
+    public byte[] array() {
+        return bytes;
+    }
+
+    /** The index in {@link #array} of the next byte. */
+    public int position() {
+        return at;
     }
 
     public boolean hasMore() {
-        return at < bytes.length;
+        return at < end;
+    }
+
+    /** Reads the next byte only if it has this value. */
+    public boolean skipIf(int value) {
+        boolean matches = at < end && bytes[at] == value;
+        if (matches) at++;
+        return matches;
     }
 
     public int readByte() {
@@ -45,7 +71,7 @@ public final class Decoder {
     /** Lengths of two to eight bytes take no branch of their own, since the processor could not predict it. */
     private long readUnsigned() {
         int from = at;
-        if (from > bytes.length - Long.BYTES) return readBytewise();
+        if (from > end - Long.BYTES) return readBytewise();
         long word = (long) Encoder.VARINTS.get(bytes, from);
         if ((byte) word >= 0) {
             at = from + 1;
@@ -119,14 +145,15 @@ public final class Decoder {
     }
 
     /** Reads a count of things that each take at least a byte, so that bad input cannot ask for much memory. */
-    int readLength() {
+    public int readLength() {
         int length = readInt();
-        if (length < 0 || length > bytes.length - at) throw new MalformedException("impossible length " + length);
+        if (length < 0 || length > end - at) throw new MalformedException("impossible length " + length);
         return length;
     }
 
-    private int skip(int length) {
-        if (length > bytes.length - at) throw new MalformedException("ends early, at byte " + bytes.length);
+    /** Passes over some bytes, and returns the index of the first. */
+    public int skip(int length) {
+        if (length > end - at) throw new MalformedException("ends early, at byte " + end);
         at += length;
         return at - length;
     }

@@ -25,6 +25,16 @@ public final class Encoder {
         return size;
     }
 
+    /** The array that holds what has been written, until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    /** Drops all but the first bytes. */
+    public void truncate(int kept) {
+        size = Math.min(size, kept);
+    }
+
     /** Returns what has been written, and starts again. */
     public byte[] take() {
         byte[] taken = Arrays.copyOf(bytes, size);
@@ -109,10 +119,19 @@ public final class Encoder {
     }
 
     public void writeBytes(byte[] value) {
-        writeInt(value.length);
-        reserve(value.length);
-        System.arraycopy(value, 0, bytes, size, value.length);
-        size += value.length;
+        writeBytes(value, 0, value.length);
+    }
+
+    public void writeBytes(byte[] source, int from, int length) {
+        writeInt(length);
+        writeRaw(source, from, length);
+    }
+
+    /** Writes bytes that are already encoded. */
+    public void writeRaw(byte[] source, int from, int length) {
+        reserve(length);
+        System.arraycopy(source, from, bytes, size, length);
+        size += length;
     }
 
     private void reserve(int more) {

@@ -54,7 +54,7 @@ final class KeyedRequests {
         CompletableFuture<Reply> claimed = calls.atOwner(key.slot(),
                 shard -> {
                     Command claim = new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null);
-                    return calls.start(shard, claim);
+                    return calls.start(shard, claim).thenApply(reply -> inFull(reply, shard, key, order));
                 });
         Invitation invitation = invitations.consider(order, executor);
         CompletableFuture<Reply> ended = claimed.thenCompose(reply -> reply instanceof Reply.Claimed claim
@@ -123,10 +123,17 @@ final class KeyedRequests {
             return notices.handOver(key, claim).thenCompose(_ -> execute(key, handedOver, order, invitation, wanted));
         }
         Function<List<Aid>, CompletableFuture<Reply>> send = aids -> calls.write(claim.shard(),
-                new Command.Execute(key, claim.time(), order, List.of(), aids));
+                new Command.Execute(key, claim.time(), order, List.of(), aids))
+                .thenApply(reply -> inFull(reply, claim.shard(), key, order));
         return errands
                 .finish(invitation == null ? send.apply(List.of()) : invitation.accompany(claim.shard(), send), send,
                         wanted);
+    }
+
+    private static Reply inFull(Reply reply, int shard, KeyHash key, Order order) {
+        return reply instanceof Reply.Paid paid
+                ? new Reply.Posted(paid.recorded(shard, key, (Order.Payment) order), false)
+                : reply;
     }
 
     /** Any shard would be correct. The payer's home is the one that needs no other's help. */

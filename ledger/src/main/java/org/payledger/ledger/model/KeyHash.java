@@ -20,7 +20,11 @@ public record KeyHash(int slot, Digest digest) {
 
     /** The slot and the first 50 bits of the digest, which are enough to find the key's claim. */
     public long prefix() {
-        return (long) slot << (Long.SIZE - SLOT_BITS) | (digest.high() >>> SLOT_BITS);
+        return prefix(slot, digest.high());
+    }
+
+    public static long prefix(int slot, long digestHigh) {
+        return (long) slot << (Long.SIZE - SLOT_BITS) | (digestHigh >>> SLOT_BITS);
     }
 
     /** The first of all hashes that have a prefix, in the order in which they are stored. */

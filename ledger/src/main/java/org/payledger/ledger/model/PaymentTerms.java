@@ -14,6 +14,10 @@ public record PaymentTerms(String customer, String merchant, long amount, long f
         }
     }
 
+    public static PaymentTerms of(Order.Payment order) {
+        return new PaymentTerms(order.customer(), order.merchant(), order.amount(), order.fee(), order.currency());
+    }
+
     /** Reads the terms from a payment's entries. */
     public static PaymentTerms of(Recorded payment) {
         List<Entry> entries = payment.entries();

@@ -1,5 +1,6 @@
 package org.payledger.ledger.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,7 +35,21 @@ public record SlotMap(long version, int shards, List<Range> ranges) {
 
     /** An account's slot. {@code owed:x} shares that of {@code x}. */
     public static int slotOf(String account) {
-        return (int) Hashes.mix(Accounts.debtorOf(account).hashCode()) & (SLOTS - 1);
+        return slotOfHash(Accounts.debtorOf(account).hashCode());
+    }
+
+    /** The slot of an account whose id is given in UTF-8. */
+    public static int slotOf(byte[] id, int from, int length) {
+        int hash = 0;
+        for (int i = from; i < from + length; i++) {
+            if (id[i] < 0 || id[i] == ':') return slotOf(new String(id, from, length, StandardCharsets.UTF_8));
+            hash = 31 * hash + id[i];
+        }
+        return slotOfHash(hash);
+    }
+
+    private static int slotOfHash(int hash) {
+        return (int) Hashes.mix(hash) & (SLOTS - 1);
     }
 
     public int shardOf(int slot) {

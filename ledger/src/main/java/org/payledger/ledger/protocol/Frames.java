@@ -5,6 +5,7 @@ import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.Order;
 
 /**
  * A frame is a version byte, the sender's clock, and then messages until the end. The clock is what makes causes
@@ -12,6 +13,7 @@ import org.payledger.ledger.codec.MalformedException;
  */
 public final class Frames {
     public static final Codec<Command> COMMANDS = Codec.of(Command.class);
+    public static final Codec<Order> ORDERS = Codec.of(Order.class);
     public static final Codec<Query> QUERIES = Codec.of(Query.class);
     public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 

@@ -6,7 +6,12 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Register;
@@ -14,6 +19,7 @@ import org.payledger.ledger.model.ShardStatus;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.Transaction;
 
 /** A shard's answer to a command or query. A returned cursor is empty when there is no more. */
 public sealed interface Reply {
@@ -46,6 +52,19 @@ public sealed interface Reply {
     /** The claim is so old that this shard may have forgotten its result. */
     @Tag(7)
     record Forgotten() implements Reply {}
+
+    /** The first answer to an {@link Order.Payment}. Its sender knows the rest of the transaction. */
+    @Tag(29)
+    record Paid(long position, long time) implements Reply {
+        /** The transaction, as a shard made it of a key's order, but without its entries' links. */
+        public Recorded recorded(int shard, KeyHash key, Order.Payment order) {
+            PaymentTerms terms = PaymentTerms.of(order);
+            List<Entry> entries = terms.legs(terms.shares(PaymentTotals.NONE)).stream()
+                    .map(leg -> new Entry(leg.account(), leg.currency(), leg.amount(), 0)).toList();
+            return new Recorded(shard, position,
+                    new Transaction(time, new Cause.Payment(order.metadata(), null), entries, key.prefix()));
+        }
+    }
 
     @Tag(8)
     record Posted(Recorded recorded, boolean replayed) implements Reply {}

@@ -1,0 +1,60 @@
+package org.payledger.ledger.protocol;
+
+import java.util.List;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+
+/** Writes the commands of a keyed request without making their records. The bytes are those that the records have. */
+public final class CommandWriter {
+    static final int CLAIM_KEY = Codec.tagOf(Command.ClaimKey.class);
+    static final int EXECUTE = Codec.tagOf(Command.Execute.class);
+    static final int PAYMENT = Codec.tagOf(Order.Payment.class);
+    private static final Codec<Aid> AIDS = Codec.of(Aid.class);
+
+    private CommandWriter() {}
+
+    /** Writes an {@link Order.Payment} whose accounts' ids are in an array, as UTF-8. */
+    public static void payment(Encoder out, byte[] text, int customerFrom, int customerLength, int merchantFrom,
+            int merchantLength, long amount, long fee, String currency, Metadata metadata) {
+        out.writeByte(PAYMENT);
+        out.writeBytes(text, customerFrom, customerLength);
+        out.writeBytes(text, merchantFrom, merchantLength);
+        out.writeLong(amount);
+        out.writeLong(fee);
+        out.writeString(currency);
+        Metadata.CODEC.write(out, metadata);
+    }
+
+    /** Writes a {@link Command.ClaimKey}, with an order that is already encoded, or with none if its length is 0. */
+    public static void claim(Encoder out, int slot, long keyHigh, long keyLow, long fingerprintHigh,
+            long fingerprintLow, int shard, byte[] order, int from, int length) {
+        start(out, CLAIM_KEY, slot, keyHigh, keyLow);
+        out.writeFixed(fingerprintHigh);
+        out.writeFixed(fingerprintLow);
+        out.writeInt(shard);
+        out.writeBoolean(length > 0);
+        out.writeRaw(order, from, length);
+    }
+
+    /** Writes a {@link Command.Execute}, with an order that is already encoded. */
+    public static void execute(Encoder out, int slot, long keyHigh, long keyLow, long claimTime, byte[] order, int from,
+            int length, List<Aid> aids) {
+        start(out, EXECUTE, slot, keyHigh, keyLow);
+        out.writeLong(claimTime);
+        out.writeRaw(order, from, length);
+        out.writeInt(0);
+        out.writeInt(aids.size());
+        for (int i = 0; i < aids.size(); i++) {
+            AIDS.write(out, aids.get(i));
+        }
+    }
+
+    private static void start(Encoder out, int tag, int slot, long keyHigh, long keyLow) {
+        out.writeByte(tag);
+        out.writeInt(slot);
+        out.writeFixed(keyHigh);
+        out.writeFixed(keyLow);
+    }
+}

@@ -1,0 +1,71 @@
+package org.payledger.ledger.protocol;
+
+import org.payledger.ledger.codec.Decoder;
+
+/** Reads a frame of replies one at a time, and makes no record for the two that nearly every payment gets. */
+public final class ReplyReader {
+    public enum Kind {
+        /** A {@link Reply.Paid}. */
+        PAID,
+        /** A {@link Reply.Claimed} whose key has no parked notices. */
+        CLAIMED, OTHER
+    }
+
+    private final Decoder in = new Decoder(new byte[0]);
+    private Kind kind = Kind.OTHER;
+    private Reply other = Reply.OK;
+    private long position;
+    private long time;
+    private int shard;
+
+    /** Starts on a frame, and returns its shard's clock. */
+    public long open(byte[] frame) {
+        in.reset(frame, 0, frame.length);
+        return Frames.open(in);
+    }
+
+    public boolean hasMore() {
+        return in.hasMore();
+    }
+
+    public Kind next() {
+        if (in.skipIf(ReplyWriter.PAID)) {
+            position = in.readLong();
+            time = in.readLong();
+            kind = Kind.PAID;
+        } else if (in.skipIf(ReplyWriter.CLAIMED)) {
+            shard = in.readInt();
+            time = in.readLong();
+            kind = in.readBoolean() ? Kind.OTHER : Kind.CLAIMED;
+            if (kind == Kind.OTHER) other = new Reply.Claimed(shard, time, true);
+        } else {
+            other = Frames.REPLIES.read(in);
+            kind = Kind.OTHER;
+        }
+        return kind;
+    }
+
+    /** The payment's. */
+    public long position() {
+        return position;
+    }
+
+    /** The payment's or the claim's. */
+    public long time() {
+        return time;
+    }
+
+    /** The one that the claim names. */
+    public int shard() {
+        return shard;
+    }
+
+    /** The present reply as a record, whatever its kind. */
+    public Reply reply() {
+        return switch (kind) {
+            case PAID -> new Reply.Paid(position, time);
+            case CLAIMED -> new Reply.Claimed(shard, time, false);
+            case OTHER -> other;
+        };
+    }
+}

@@ -1,0 +1,72 @@
+package org.payledger.ledger.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.Digest;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.SlotMap;
+
+/** What is written and read without records must be what the records' codec writes and reads. */
+final class FlatMessagesTest {
+    private static final KeyHash KEY = new KeyHash(9000, new Digest(-1, 2));
+    private static final Order.Payment PAYMENT = new Order.Payment("ann", "shop", 1 << 20, 300, "USD",
+            new Metadata(List.of(new Metadata.Label("order", "é"))));
+
+    private final Encoder out = new Encoder(1);
+
+    @Test
+    void commandsHaveTheBytesOfTheirRecords() {
+        CommandWriter.payment(out, "-annshop".getBytes(UTF_8), 1, 3, 4, 4, 1 << 20, 300, "USD", PAYMENT.metadata());
+        byte[] order = out.take();
+        assertThat(order).isEqualTo(Frames.ORDERS.encode(PAYMENT));
+        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, order.length);
+        assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, PAYMENT));
+        CommandWriter.claim(out, 9000, -1, 2, 3, -4, 70, order, 0, 0);
+        assertWrote(new Command.ClaimKey(KEY, new Digest(3, -4), 70, null));
+        List<Aid> aids = List.of(new Aid.Unknown("ann"));
+        CommandWriter.execute(out, 9000, -1, 2, 1L << 50, order, 0, order.length, aids);
+        assertWrote(new Command.Execute(KEY, 1L << 50, PAYMENT, List.of(), aids));
+    }
+
+    @Test
+    void repliesAreReadAsTheirRecords() {
+        Frames.start(out);
+        ReplyWriter.paid(out, 77, 1L << 50);
+        ReplyWriter.claimed(out, 70, 5, false);
+        ReplyWriter.claimed(out, 71, 6, true);
+        Frames.REPLIES.write(out, Reply.LATER);
+        byte[] frame = Frames.finish(out, 8);
+        List<Reply> replies = List.of(new Reply.Paid(77, 1L << 50), new Reply.Claimed(70, 5, false),
+                new Reply.Claimed(71, 6, true), Reply.LATER);
+        Frames.start(out);
+        replies.forEach(reply -> Frames.REPLIES.write(out, reply));
+        assertThat(Frames.finish(out, 8)).isEqualTo(frame);
+
+        ReplyReader in = new ReplyReader();
+        assertThat(in.open(frame)).isEqualTo(8);
+        for (Reply reply : replies) {
+            in.next();
+            assertThat(in.reply()).isEqualTo(reply);
+        }
+        assertThat(in.hasMore()).isFalse();
+    }
+
+    @Test
+    void anIdsBytesHaveItsSlot() {
+        for (String id : List.of("", "alice", "owed:alice", "owed:", "owed", "fees:USD", "owed:owed:a", "zoë")) {
+            byte[] bytes = ("." + id).getBytes(UTF_8);
+            assertThat(SlotMap.slotOf(Arrays.copyOf(bytes, 99), 1, bytes.length - 1)).isEqualTo(SlotMap.slotOf(id));
+        }
+    }
+
+    private void assertWrote(Command command) {
+        assertThat(out.take()).isEqualTo(Frames.COMMANDS.encode(command));
+    }
+}
