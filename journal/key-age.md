@@ -53,5 +53,24 @@ A **leap** is a step of over a second that a running stopwatch did not see, or t
 costs only time. Each leap is one row, and a deadline moves only when it falls due, so no stored row changed. Entries of earlier
 releases note no leap, and replay as they first ran. Four cases of `ClockJumpsTest` fail without it.
 
-**Not cured.** Between two leaders no stopwatch runs. A step there counts as a leap only beyond seven days, which catches a
+**Not cured in 0.3.0.** Between two leaders no stopwatch runs. A step there counts as a leap only beyond seven days, which catches a
 machine that boots in the wrong year and spares a weekend's stop. A smaller jump at that very moment still ages holds.
+
+## Wrong clocks in 0.4.0
+
+Two faults were left. If every clock was a year ahead for two seconds, payments were dated next year for 64 years. And nodes that
+restarted two hours ahead expired every shorter hold.
+
+| Option | Why not |
+|---|---|
+| Put the ten minutes' doubt in the shard's state | Each election would have to tell downtime from a jump, and webhooks would still go by the wrong date |
+| Doubt jumps in both directions | A node that boots with a wrong date would keep it for ten minutes after it was corrected |
+| **Each node doubts its own jumps ahead, and the shard refuses any step of over a week** | Chosen |
+
+The median then does the rest: while a majority runs, it outvotes a node that restarts into the wrong date. A jump of over a week that
+lasts ten minutes is still not followed, since waiting for an operator costs only wrong dates, and following cannot be undone. A shard
+that is added later takes its first time from the others, or it would drag a lagging ledger ahead.
+
+Every unseen step of over a second is now a leap, downtime too. So that elections do not lengthen holds, a new leader carries on the
+stopwatch from the last entry that it applied. The price is that after a real outage a hold keeps its funds for the rest of its time,
+though it can no longer be captured.

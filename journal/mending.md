@@ -40,5 +40,31 @@ every replica and across crashes. Results are stored in order of claim time, so 
 On three real nodes, all killed under load with one survivor's shard put back by 3 s and then forced, sending every key again
 under 0.2.0 paid 729, 748 and 876 of about 12,000 twice. With the change, three runs paid none twice.
 
-**Not mended.** A tagged key that an earlier release paid. A second step that a node holds back from before the
+**Not mended in 0.3.0.** A tagged key that an earlier release paid. A second step that a node holds back from before the
 failure until after the search. Lost steps of a move of slots.
+
+## Held-back steps and lost moves
+
+0.4.0 mends the last two. Each shard now puts up a **fence** before its results are searched, and answers a claim within it as lapsed.
+The fence goes by claim time. Carrying the count of forced quorums in every second step would be exact, but costs every payment bytes;
+the fence fails only if the lost leader's time was ahead of a survivor's by more than the whole outage.
+
+For moves, the first plan was to compare the shards' slot maps and settle each dispute. On a small cluster every shard is forced at
+once, and maps cannot say which of two owners is the later. So each side keeps a log of its moves, and a move that one side lacks is done
+again under its old identity. The source keeps each home that it packed, since nothing else could tell its credit limit and debt.
+
+`ForcedQuorumTest` now moves slots in half its stories. The first version failed 346 of 6,000 seeds. What they found:
+
+- The driver took "no such move" to mean that it had ended, and told the target that it had everything. Keys then paid twice.
+- A part that was lost came back in era 0, and its home ignored it for good.
+- A target that had lost credits halted on receiving the home. The lack now goes on the link, where mending borrows it.
+- One shard's mender could finish before another shard had received a home again. Menders wait until no shard is in doubt.
+- Two lost moves of one source each waited for the other.
+- An account whose creation was lost left a part on the shard that now owned its slot, with no home.
+
+The main simulation then failed 3 of 60,000 seeds with nothing lost: a mender read the logs while a move was ending, and resumed it after
+the slots had come back. The source now checks its own log when it is told to resume.
+
+**Not mended.** A slot that moved more than once within the lost time: with overlapping moves, about a fifth of the stories failed
+before those fixes, and that workload was not run again. A source that has lost a move acts as the home until its janitor has
+asked the others, and debt that it takes on meanwhile stays on `owed:` without being collected.

@@ -22,8 +22,11 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
 final class LostMoves {
     private final Calls calls;
     private final int shard;
+    private final boolean inDoubt;
 
-    LostMoves(Calls calls, int shard) {
+    /** @param inDoubt whether the shard is; if not, a move that it has yet to receive is merely under way */
+    LostMoves(Calls calls, int shard, boolean inDoubt) {
+        this.inDoubt = inDoubt;
         this.calls = calls;
         this.shard = shard;
     }
@@ -63,7 +66,7 @@ final class LostMoves {
     private boolean isLost(Step step, MoveHistory own, MoveHistory theirs) {
         Move move = step.move();
         if (step.stage() == Stage.SENT) {
-            return !own.steps().contains(new Step(move, Stage.RECEIVED))
+            return inDoubt && !own.steps().contains(new Step(move, Stage.RECEIVED))
                     && theirs.slots().shardOf(move.from()) != move.source();
         }
         return !own.steps().contains(new Step(move, Stage.SENT)) && own.slots().shardOf(move.from()) == shard
@@ -73,9 +76,9 @@ final class LostMoves {
     /** A move that its target has only begun to receive is finished later, once the lost claims can go with it. */
     private CompletableFuture<Boolean> redo(Step step) {
         Move move = step.move();
-        return calls.write(move.source(), new Command.ResumeMove(move, step.stage() == Stage.RECEIVED))
+        return calls.write(move.source(), new Command.ResumeMove(move, step.stage()))
                 .thenCompose(reply -> {
-                    Move underWay = ((Reply.Moving) reply).move();
+                    if (!(reply instanceof Reply.Moving(Move underWay))) return completedFuture(true);
                     return underWay.equals(move) && step.stage() == Stage.RECEIVING
                             ? completedFuture(true)
                             : new SlotMover(calls).finish(underWay);

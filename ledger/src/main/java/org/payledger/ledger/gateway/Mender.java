@@ -49,7 +49,7 @@ final class Mender {
 
     /** Fails until lost moves of slots have been done again. */
     private CompletableFuture<Boolean> awaitHomes() {
-        return new LostMoves(calls, shard).areHomesSettled()
+        return new LostMoves(calls, shard, false).areHomesSettled()
                 .thenApply(settled -> {
                     if (!settled) throw new Unavailable("a move of slots is unfinished", false);
                     return true;

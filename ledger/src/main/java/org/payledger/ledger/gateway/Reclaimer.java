@@ -36,7 +36,7 @@ final class Reclaimer {
         if (forcedQuorums == settledCount) return completedFuture(true);
         return doubts().thenCompose(first -> first.doubt() == null
                 ? completedFuture(first)
-                : new LostMoves(calls, shard).redo().thenCompose(_ -> doubts())).thenCompose(state -> {
+                : new LostMoves(calls, shard, true).redo().thenCompose(_ -> doubts())).thenCompose(state -> {
                     Doubt open = state.doubt();
                     if (open == null || !open.equals(doubt)) cursors.clear();
                     doubt = open;

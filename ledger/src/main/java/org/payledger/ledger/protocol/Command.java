@@ -150,10 +150,11 @@ public sealed interface Command {
     /**
      * To a source, after a forced quorum on either side: takes a move up again, unless one is under way.
      *
-     * @param handedOver whether the target already serves the slots, so that the source must stop at once
+     * @param remembered what the side that lost nothing remembers. If the target has received the slots, the source
+     *        stops serving them at once
      */
     @Tag(123)
-    record ResumeMove(Move move, boolean handedOver) implements Command {}
+    record ResumeMove(Move move, Reply.MoveHistory.Stage remembered) implements Command {}
 
     /** In old logs only: see {@link Accept}. */
     @Tag(22)

@@ -35,7 +35,7 @@ final class AccountReads {
 
     Reply outline(String id) {
         Account home = book.find(id);
-        if (home == null) return Reply.ABSENT;
+        if (home == null || !home.isHome()) return Reply.ABSENT;
         Exact held = holds.held(home);
         if (held == null) return new Reply.Unswept(id);
         return new Reply.Outlined(Outline.of(book.view(home, home.sums.balance()), home.sums.held().subtract(held)));
@@ -79,6 +79,8 @@ final class AccountReads {
     }
 
     private @Nullable HomeView view(Account home, long asOf) {
+        // See Mending.asHome.
+        if (!home.isHome()) return null;
         if (asOf == 0) return book.view(home, home.sums.balance());
         return home.home().created() > asOf ? null : book.view(home, history.balanceAt(home, asOf));
     }

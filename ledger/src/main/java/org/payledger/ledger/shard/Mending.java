@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.protocol.Command;
@@ -17,17 +18,37 @@ import org.payledger.ledger.protocol.Reply;
  */
 final class Mending {
     private static final int ROWS_PER_PAGE = 500;
+    /** The home of an account whose creation was lost. Its entries are older, so it must be in every snapshot. */
+    private static final Home BARE_HOME = new Home(0, 0, 0, Exact.ZERO, Exact.ZERO);
 
+    private final Header header;
     private final Territory territory;
     private final AccountBook book;
     private final Postings postings;
     private final Spans spans;
 
-    Mending(Territory territory, AccountBook book, Postings postings, Spans spans) {
+    Mending(Header header, Territory territory, AccountBook book, Postings postings, Spans spans) {
+        this.header = header;
         this.territory = territory;
         this.book = book;
         this.postings = postings;
         this.spans = spans;
+    }
+
+    /**
+     * Applies a command as an account's home. If a forced quorum lost the account's creation and its slot then moved here,
+     * no home came with it, so this shard's part becomes one, with no credit limit.
+     */
+    Reply asHome(String id, Supplier<Reply> command) {
+        return territory.asHome(id, () -> {
+            Account orphan = header.follows(RuleVersion.V0_4) ? book.find(id) : null;
+            if (orphan != null && !orphan.isHome()) {
+                orphan.role = new AccountRow.AtHome(BARE_HOME, 0, 0);
+                book.setLinks(orphan, List.of());
+                borrowUpTo(orphan, Exact.ZERO);
+            }
+            return command.get();
+        });
     }
 
     Reply ties(int other, byte[] cursor) {
@@ -70,9 +91,8 @@ final class Mending {
         if (part.shard() == territory.shard) return Reply.ABSENT;
         Account home = book.find(id);
         if (home == null) {
-            // Its entries are older than this, so it must be in every snapshot.
             home = book.createHome(new AccountDefinition(id, standing.kind(), standing.currency(), 0, 0));
-            home.setHome(new Home(0, 0, 0, Exact.ZERO, Exact.ZERO));
+            home.setHome(BARE_HOME);
         }
         if (!home.isHome()) return Reply.ABSENT;
         Link link = book.link(home, part.shard());
@@ -83,9 +103,7 @@ final class Mending {
         Counters counters = link.counters().receive(link.counters().dueFrom(part.counters()));
         book.setLink(home, link.with(counters));
         Exact forgotten = forgotten(counters, part.counters());
-        while (!home.kind.unlimited() && home.rights().compareTo(forgotten) < 0) {
-            postings.borrowUpTo(home, forgotten);
-        }
+        borrowUpTo(home, forgotten);
         counters = counters.give(forgotten);
         Link.Frozen frozen = link.frozen();
         boolean stillFrozen = frozen != null && !standing.open() && part.epoch() <= link.epoch()
@@ -93,6 +111,12 @@ final class Mending {
         book.setLink(home,
                 new Link(part.shard(), Math.max(link.epoch(), part.epoch()), counters, stillFrozen ? frozen : null));
         return Reply.OK;
+    }
+
+    private void borrowUpTo(Account home, Exact rights) {
+        while (!home.kind.unlimited() && home.rights().compareTo(rights) < 0) {
+            postings.borrowUpTo(home, rights);
+        }
     }
 
     /** A link that has done nothing may be to a part that was never opened. */

@@ -23,7 +23,11 @@ final class MoveLog {
 
     void note(Move move, Stage stage) {
         if (!header.follows(RuleVersion.V0_4)) return;
-        rows.put(RowKeys.timed(RowKeys.MOVES, move.started(), move.source()), new Step(move, stage));
+        rows.put(key(move), new Step(move, stage));
+    }
+
+    boolean hasSent(Move move) {
+        return new Step(move, Stage.SENT).equals(rows.get(key(move)));
     }
 
     Reply with(int other) {
@@ -35,5 +39,9 @@ final class MoveLog {
             return true;
         });
         return new Reply.MoveHistory(territory.map(), territory.leaving(), steps);
+    }
+
+    private static byte[] key(Move move) {
+        return RowKeys.timed(RowKeys.MOVES, move.started(), move.source());
     }
 }

@@ -70,12 +70,15 @@ final class Moves {
     /** The other side has a step of this move that one of the two has lost. */
     Reply resume(Command.ResumeMove command) {
         Move move = command.move();
+        boolean owned = territory.owns(move.from());
+        // What the sender saw may be out of date, and a move that has ended must not take the slots away again.
+        if (command.remembered() == Stage.SENT ? owned : !owned || log.hasSent(move)) return leaving();
         Move leaving = territory.leaving();
         // A move that waits for the doubt to end gives way to one that the doubt waits for, and is resumed afterwards.
         boolean givesWay = leaving != null && lost.inDoubt() && territory.owns(leaving.from())
-                && (command.handedOver() || !territory.owns(move.from()));
+                && command.remembered() != Stage.RECEIVING;
         if (leaving == null || givesWay) territory.setLeaving(move);
-        if (command.handedOver() && move.equals(territory.leaving()) && territory.owns(move.from())) handOver(move);
+        if (command.remembered() == Stage.RECEIVED && move.equals(territory.leaving())) handOver(move);
         return leaving();
     }
 

@@ -83,7 +83,7 @@ public final class Shard {
         History history = new History(store, journal);
         postings = new Postings(store, header, territory, book, journal, history, holds);
         spans = new Spans(rules, header, territory, book, postings, holds);
-        mending = new Mending(territory, book, postings, spans);
+        mending = new Mending(header, territory, book, postings, spans);
         keys = new Keys(store, rules, header);
         lost = new LostClaims(store, header, territory, journal, keys);
         anomalies = new Anomalies(number, genesis, store, rules, header);
@@ -247,7 +247,7 @@ public final class Shard {
                 apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), aids));
             case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
                 spans.admit(aids);
-                yield territory.asHome(definition.id(), () -> orders.create(definition, aids));
+                yield mending.asHome(definition.id(), () -> orders.create(definition, aids));
             }
             case Command.NotifyUnknown(String id, Fact fact) ->
                 anomalies.flag(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
@@ -259,20 +259,20 @@ public final class Shard {
                 oldParked.unpark(RowKeys.key(key), facts, unmatched);
                 yield Reply.OK;
             }
-            case Command.Join(String account, int shard) -> territory.asHome(account, () -> spans.join(account, shard));
-            case Command.Invite(String id, int shard) -> territory.asHome(id, () -> spans.invite(id, shard));
+            case Command.Join(String account, int shard) -> mending.asHome(account, () -> spans.join(account, shard));
+            case Command.Invite(String id, int shard) -> mending.asHome(id, () -> spans.invite(id, shard));
             case Command.Open(Aid.Opening opening) -> {
                 spans.admit(List.of(opening));
                 yield Reply.OK;
             }
             case Command.Gather gather -> spans.gather(gather);
-            case Command.Ask ask -> territory.asHome(ask.need().account(), () -> spans.ask(ask));
-            case Command.Repay repay -> territory.asHome(repay.account(), () -> spans.repay(repay));
+            case Command.Ask ask -> mending.asHome(ask.need().account(), () -> spans.ask(ask));
+            case Command.Repay repay -> mending.asHome(repay.account(), () -> spans.repay(repay));
             case Command.Retire(String account, Link link) -> spans.retire(account, link);
-            case Command.Freeze(String id, Reply.Part part) -> territory.asHome(id, () -> spans.freeze(id, part));
+            case Command.Freeze(String id, Reply.Part part) -> mending.asHome(id, () -> spans.freeze(id, part));
             case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);
             case Command.Remind remind -> mending.remind(remind);
-            case Command.Rejoin(String id, Reply.Standing part) -> territory.asHome(id, () -> mending.rejoin(id, part));
+            case Command.Rejoin(String id, Reply.Standing part) -> mending.asHome(id, () -> mending.rejoin(id, part));
             case Command.Expire(String account) -> holds.expire(account);
             case Command.Tick _ -> {
                 holds.expireDue();

@@ -41,13 +41,15 @@ final class ForcedQuorumTest {
 
     @Test
     void accountsAreMended() {
-        LongStream.range(0, SEEDS).parallel().forEach(seed -> {
-            try {
-                new Story(seed).run();
-            } catch (RuntimeException | AssertionError failure) {
-                throw new AssertionError("seed " + seed, failure);
-            }
-        });
+        // In the last three, an account's creation is lost while its slot moves.
+        LongStream.concat(LongStream.range(0, SEEDS), LongStream.of(18_389, 18_539, 24_863)).parallel()
+                .forEach(seed -> {
+                    try {
+                        new Story(seed).run();
+                    } catch (RuntimeException | AssertionError failure) {
+                        throw new AssertionError("seed " + seed, failure);
+                    }
+                });
     }
 
     private static final class Story {
