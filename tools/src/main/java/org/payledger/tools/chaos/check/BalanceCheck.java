@@ -14,7 +14,7 @@ import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Views.Account;
 
 /** Balances: in the books at every ledger time, and as clients read them. */
-record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
+record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings findings) {
     void neverOverdrawn() {
         for (String account : books.accounts()) {
             if (!Books.owner(account).equals(account)) neverOverpaid(account);
@@ -71,7 +71,8 @@ record BalanceCheck(Books books, Outcomes outcomes, Findings findings) {
         findings.expect(FRESH_READS, balance.contains(shown.balance()),
                 () -> "balance not " + balance + ": " + exchange);
         if (Books.mayBeNegative(account)) return;
-        Possible free = books.during(account, exchange.window(), Step::free);
+        Possible free = books.during(account, exchange.window(), Step::free,
+                lapses.unrecorded(account, exchange.window()));
         findings.expect(FRESH_READS, free.contains(shown.available() - creditLimit),
                 () -> "available less the credit limit not " + free + ": " + exchange);
     }

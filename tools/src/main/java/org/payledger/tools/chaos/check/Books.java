@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.check.Lapses.Lapse;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
@@ -35,12 +36,38 @@ final class Books {
 
     /** The values that a total can have had. */
     record Possible(long least, long most, @Nullable Set<Long> exactly) {
+        static Possible of(long value) {
+            return new Possible(value, value, Set.of(value));
+        }
+
+        /** The sums of a value of this and one of the other. */
+        Possible plus(Possible other) {
+            Set<Long> sums = null;
+            if (exactly != null && other.exactly != null
+                    && exactly.size() * other.exactly.size() <= EXACT_COMBINATIONS) {
+                sums = new HashSet<>();
+                for (long mine : exactly) {
+                    for (long theirs : other.exactly)
+                        sums.add(mine + theirs);
+                }
+            }
+            return new Possible(least + other.least, most + other.most, sums);
+        }
+
         boolean contains(long value) {
             return exactly == null ? least <= value && value <= most : exactly.contains(value);
         }
     }
 
+    /** The prefixes of its customer's steps in which a hold is open. The first step tells one partition from another. */
+    private record Stay(Step first, int from, int until) {
+        boolean covers(List<Step> steps, int prefix) {
+            return from <= prefix && prefix < until && steps.getFirst().equals(first);
+        }
+    }
+
     private final Map<String, Map<Integer, List<Step>>> accounts = new HashMap<>();
+    private final Map<String, Stay> stays = new HashMap<>();
 
     Books(Journal journal, Outcomes outcomes) {
         Set<String> endedHolds = new HashSet<>();
@@ -57,8 +84,18 @@ final class Books {
                 Set<String> touched = new HashSet<>(posted.byName().keySet());
                 touched.addAll(held.byName().keySet());
                 touched.forEach(account -> append(partition, commit, account, posted, held));
+                held.byName().keySet().forEach(customer -> noteStay(commit, stepsOn(partition, customer)));
             }
         }
+    }
+
+    /** The commit has placed or ended a hold, and is the last of these steps. */
+    private void noteStay(Commit commit, List<Step> steps) {
+        String ended = endedHold(commit);
+        if (ended == null)
+            stays.put(commit.transaction().id(), new Stay(steps.getFirst(), steps.size(), Integer.MAX_VALUE));
+        else
+            stays.computeIfPresent(ended, (_, stay) -> new Stay(stay.first(), stay.from(), steps.size()));
     }
 
     /** The account itself, or the account whose debt it records. */
@@ -119,23 +156,35 @@ final class Books {
         return step.owed() + asOf(account, time, Step::owed) - after(partition, upTo(partition, time), Step::owed);
     }
 
-    /** Each partition may be seen at any instant of the window, so at any prefix between two bounds. */
     Possible during(String account, Window window, ToLongFunction<Step> total) {
-        var possible = new Possible(0, 0, Set.of(0L));
+        return during(account, window, total, List.of());
+    }
+
+    /**
+     * Each partition may be seen at any instant of the window, so at any prefix between two bounds.
+     *
+     * @param lapses holds whose amounts the total may gain, in a prefix that holds their placing and not their end
+     */
+    Possible during(String account, Window window, ToLongFunction<Step> total, List<Lapse> lapses) {
+        Possible possible = Possible.of(0);
         for (List<Step> steps : steps(account)) {
             int certain = count(steps, step -> step.commit().window().before(window));
             int atMost = Math.max(certain, count(steps, step -> !window.before(step.commit().window())));
-            Set<Long> before = possible.exactly();
-            Set<Long> exactly = before != null && before.size() * (atMost - certain + 1L) <= EXACT_COMBINATIONS
-                    ? new HashSet<>()
-                    : null;
             var range = new LongSummaryStatistics();
+            Set<Long> values = new HashSet<>();
             for (int prefix = certain; prefix <= atMost; prefix++) {
-                long value = after(steps, prefix, total);
-                range.accept(value);
-                if (before != null && exactly != null) before.forEach(sum -> exactly.add(sum + value));
+                Possible seen = Possible.of(after(steps, prefix, total));
+                for (Lapse lapse : lapses) {
+                    Stay stay = stays.get(lapse.hold());
+                    if (stay != null && stay.covers(steps, prefix))
+                        seen = seen.plus(new Possible(0, lapse.amount(), Set.of(0L, lapse.amount())));
+                }
+                range.accept(seen.least());
+                range.accept(seen.most());
+                if (values != null && seen.exactly() != null) values.addAll(seen.exactly());
+                if (values != null && (seen.exactly() == null || values.size() > EXACT_COMBINATIONS)) values = null;
             }
-            possible = new Possible(possible.least() + range.getMin(), possible.most() + range.getMax(), exactly);
+            possible = possible.plus(new Possible(range.getMin(), range.getMax(), values));
         }
         return possible;
     }
@@ -161,9 +210,13 @@ final class Books {
         return prefix == 0 ? 0 : total.applyAsLong(steps.get(prefix - 1));
     }
 
-    private void append(int partition, Commit commit, String account, Amounts posted, Amounts held) {
-        List<Step> steps = accounts.computeIfAbsent(account, _ -> new HashMap<>(2)).computeIfAbsent(partition,
+    private List<Step> stepsOn(int partition, String account) {
+        return accounts.computeIfAbsent(account, _ -> new HashMap<>(2)).computeIfAbsent(partition,
                 _ -> new ArrayList<>(2));
+    }
+
+    private void append(int partition, Commit commit, String account, Amounts posted, Amounts held) {
+        List<Step> steps = stepsOn(partition, account);
         Step last = steps.isEmpty() ? new Step(commit, 0, 0, 0, 0) : steps.getLast();
         long amount = posted.of(account);
         steps.add(new Step(commit, amount, last.balance() + amount, last.held() + held.of(account),

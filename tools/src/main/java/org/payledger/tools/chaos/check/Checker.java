@@ -16,8 +16,9 @@ public final class Checker {
         var payments = new Payments(history.exchanges(), outcomes, new RefundNames(history.exchanges(), outcomes));
         var journal = new Journal(history.feed(), outcomes, payments, findings);
         var books = new Books(journal, outcomes);
-        var endings = new EndingCheck(journal, outcomes, findings);
-        var balances = new BalanceCheck(books, outcomes, findings);
+        var lapses = new Lapses(journal, outcomes);
+        var endings = new EndingCheck(journal, lapses, outcomes, findings);
+        var balances = new BalanceCheck(books, lapses, outcomes, findings);
         var facts = new PaymentCheck(payments, outcomes, findings);
         var listings = new ListingCheck(journal, books, payments, findings);
 

@@ -24,9 +24,11 @@ final class EndingCheck {
 
     private final Map<String, Commit> endings = new HashMap<>();
     private final Jumps jumps;
+    private final Lapses lapses;
     private final Findings findings;
 
-    EndingCheck(Journal journal, Outcomes outcomes, Findings findings) {
+    EndingCheck(Journal journal, Lapses lapses, Outcomes outcomes, Findings findings) {
+        this.lapses = lapses;
         this.findings = findings;
         jumps = new Jumps(journal);
         for (Commit commit : journal.commits()) {
@@ -86,7 +88,8 @@ final class EndingCheck {
         boolean right = status.equals("open")
                 ? ending == null || !ending.window().before(exchange.window())
                 : ending != null && mayHaveEnded(hold, exchange.window()) && status.equals(statusAfter(ending));
-        findings.expect(FRESH_READS, right, () -> exchange + " of a hold that ended with " + ending);
+        boolean lapsed = status.equals("expired") && lapses.mayHaveExpired(hold, exchange.window());
+        findings.expect(FRESH_READS, right || lapsed, () -> exchange + " of a hold that ended with " + ending);
     }
 
     private static String statusAfter(Commit ending) {

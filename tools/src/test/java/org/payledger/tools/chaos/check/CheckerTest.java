@@ -264,6 +264,26 @@ class CheckerTest {
     }
 
     @Test
+    void aReadMayShowAnExpiryBeforeItsRecordButNotBeforeItsTime() {
+        var readAnn = new ReadAccount("ann", null);
+        var readHold = new Operation.ReadHold("hold_1");
+        Reply freed = shown(200, new Views.Account("ann", 400, 400));
+        Reply lapsed = shown(200, new Views.Hold("hold_1", "expired", time(60), null));
+        holds(expired(paidOutAtHome(held(300).pass(60, 60).ask(readAnn, freed).ask(readHold, lapsed))));
+        breaks(FRESH_READS, expired(paidOutAtHome(held(300).pass(50, 50).ask(readAnn, freed).pass(10, 10))));
+        breaks(FRESH_READS, expired(paidOutAtHome(held(300).pass(50, 50).ask(readHold, lapsed).pass(10, 10))));
+        breaks(FRESH_READS, captured(held(300).pass(60, 0).ask(readAnn, freed)));
+        breaks(FRESH_READS,
+                held(300).pass(60, 60).postHoldEnd("hold_1").ask(readAnn,
+                        shown(200, new Views.Account("ann", 400, 700))));
+    }
+
+    private static Story paidOutAtHome(Story story) {
+        return story.ask(payout("k6", 1), created("trf_k6")).post(0, "trf_k6", "transfer",
+                entries("shop -1, funding:USD 1"));
+    }
+
+    @Test
     void aTransferMayBeReversedOnce() {
         holds(reversed(paidOut(new Story(), "k2", 40), "k3"));
         breaks(HOLDS, reversed(reversed(paidOut(new Story(), "k2", 40), "k3"), "k4"));

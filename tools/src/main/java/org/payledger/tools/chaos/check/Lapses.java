@@ -1,0 +1,66 @@
+package org.payledger.tools.chaos.check;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.payledger.tools.chaos.check.Journal.Commit;
+import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Views.Hold;
+import org.payledger.tools.chaos.history.Window;
+
+/** Holds that nobody captured or voided. Each holds nothing once it has expired, though the record of that comes later. */
+final class Lapses {
+    /** How much faster than the clients' clock ledger time may have run, as when it catches up after an election. */
+    private static final Duration DRIFT = Duration.ofSeconds(1);
+
+    /**
+     * @param earliest the first instant at which it can have expired
+     * @param recorded when its end was written, which may be never
+     */
+    record Lapse(String hold, long amount, long earliest, Window recorded) {}
+
+    private static final Window NEVER = new Window(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private final Map<String, Lapse> byHold = new HashMap<>();
+    private final Map<String, List<Lapse>> byAccount = new HashMap<>();
+
+    Lapses(Journal journal, Outcomes outcomes) {
+        Map<String, Commit> endings = new HashMap<>();
+        for (Commit commit : journal.commits()) {
+            String hold = Books.endedHold(commit);
+            if (hold != null) endings.putIfAbsent(hold, commit);
+        }
+        for (List<Commit> partition : journal.partitions()) {
+            for (Commit commit : partition) {
+                String id = commit.transaction().id();
+                Outcome placed = outcomes.byTransaction().get(id);
+                Commit ending = endings.get(id);
+                if (placed == null || !(placed.operation() instanceof PlaceHold hold)) continue;
+                if (ending != null && ending.cause() != null) continue;
+                // Whatever the shard stamped before the expiry time had been sent by the time that the hold expired.
+                Instant expires = placed.reply().as(Hold.class).expires();
+                int before = Books.count(partition, each -> each.transaction().time().isBefore(expires));
+                long earliest = Math.max(partition.get(Math.max(0, before - 1)).window().start(),
+                        placed.window().start() + Duration.ofSeconds(hold.expiresInSeconds()).minus(DRIFT).toNanos());
+                var lapse = new Lapse(id, hold.amount(), earliest, ending == null ? NEVER : ending.window());
+                byHold.put(id, lapse);
+                byAccount.computeIfAbsent(hold.customer(), _ -> new ArrayList<>()).add(lapse);
+            }
+        }
+    }
+
+    boolean mayHaveExpired(String hold, Window window) {
+        Lapse lapse = byHold.get(hold);
+        return lapse != null && lapse.earliest() <= window.end();
+    }
+
+    /** The account's holds that may have expired, and yet have had no record of it, at some instant of the window. */
+    List<Lapse> unrecorded(String account, Window window) {
+        return byAccount.getOrDefault(account, List.of()).stream()
+                .filter(lapse -> lapse.earliest() <= window.end() && !lapse.recorded().before(window)).toList();
+    }
+}
