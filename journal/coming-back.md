@@ -1,5 +1,7 @@
 # Coming back with a disk that has forgotten
 
+These were the rules up to 0.3.0. [Sure and unsure](sure-and-unsure.md) replaced them, except for founding.
+
 ## Problem
 
 Raft assumes that a disk keeps its promises. Suppose A and B hold an entry, B is down, and A returns with an empty or old

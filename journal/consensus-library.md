@@ -1,5 +1,7 @@
 # The consensus library
 
+This was the choice up to 0.3.0. [Our own core](own-consensus.md) replaced it.
+
 ## Problem
 
 Every promise rests on a replicated log. Writing Raft is easy and getting it right is not, so we wanted a library that
