@@ -53,3 +53,10 @@ read after all, but only `created_utc`, only in a form that has one meaning, and
 
 It is not known whether Stripe gives each capture of a converted charge its own `customer_facing_amount` or the charge's
 total. Both are accepted.
+
+The clues are larger now. Spilling and judging 30 million invented ones in a 256 MB heap took 12 s and 21 s, in one run on
+four cores of a busy machine. The whole report of ten million rows was not timed again.
+
+The drill then found eight differences that nobody had planted: payments whose refunds and disputes took more than they
+brought in. The ledger moves no more than the payment, so the books really do lack that loss. They stay differences, and
+the drill now works out which they must be.

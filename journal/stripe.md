@@ -59,3 +59,7 @@ They passed at first, and failed at story 3,809 of a longer run. A release and t
 release's event came last. When the first refund failed, the second was taken for the release and was voided, which the
 ledger cannot undo. That order had been thought of, and dismissed as too unlikely. A refund that has been counted is now
 voided only if no other is known to be older.
+
+After that, 6,750 stories passed. With real processes and a stand-in that allows 25 requests a second, 120 refunds of 120
+charges that the ledger had never heard of were healed in 20 s, with 123 requests. An idle node made 2 requests in the
+40 s after a restart. Each was one run.

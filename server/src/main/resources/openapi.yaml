@@ -436,7 +436,7 @@ paths:
     post:
       operationId: notifyFromStripe
       summary: Record the facts in one of Stripe's events
-      description: The object's metadata names the payment, in `payledger_payment` or `payledger_key`.
+      description: The metadata of the object, or of its charge, names the payment, in `payledger_payment` or `payledger_key`.
       security:
         - stripeSignature: []
       requestBody:
@@ -444,7 +444,7 @@ paths:
         content: {application/json: {schema: {type: object, required: [type]}}}
       responses:
         '200':
-          description: The event was applied, was listed as an exception, or says nothing about a payment of ours.
+          description: The event was applied, was listed as an exception, or moved no payment's money.
           content:
             application/json:
               schema:

@@ -117,6 +117,8 @@ final class History {
             boolean plain = entry.getKey().isEmpty();
             // In the ledger's own notifications, success supersedes failure.
             if ((one.failed && !(plain && one.collected)) || !(one.collected || withDebitsUnderWay)) continue;
+            // A debit that was reported without its id is the one that has failed.
+            if (plain && !one.collected && hasFailure()) continue;
             long amount = one.captured == 0 ? made.amount() : one.captured;
             if (plain) unnamed = amount;
             else
