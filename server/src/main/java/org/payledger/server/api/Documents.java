@@ -76,6 +76,19 @@ final class Documents {
         }
     }
 
+    /** The {@code id} of the document that {@link #created} writes. */
+    static String createdId(Ids ids, Recorded recorded) {
+        return switch (recorded.cause()) {
+            case Cause.Refund refund -> refund.refund();
+            case Cause.HoldEnd end -> ids.format(Ids.HOLD, recorded.resolve(end.hold()));
+            default -> ids.format(recorded);
+        };
+    }
+
+    static void minimal(JsonGenerator json, String id) {
+        json.writeStartObject().writeName(ID).writeString(id).writeEndObject();
+    }
+
     static void payment(JsonGenerator json, Ids ids, Recorded recorded, PaymentView view) {
         PaymentTotals totals = view.totals();
         PaymentTerms terms = PaymentTerms.of(recorded);

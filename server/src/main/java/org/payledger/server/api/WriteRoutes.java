@@ -31,8 +31,11 @@ final class WriteRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.post(ACCOUNTS, Permission.WRITE,
-                request -> createAccount(request, Fields.parse(request.body())).thenApply(Answer::response));
+        routes.post(ACCOUNTS, Permission.WRITE, request -> {
+            Preference preference = Preference.of(request);
+            return createAccount(request, preference, Fields.parse(request.body()))
+                    .thenApply(answer -> preference.mark(answer.response()));
+        });
         for (Orders kind : ORDERS) {
             routes.post(kind.path(), Permission.WRITE, request -> single(request, kind));
         }
@@ -44,27 +47,29 @@ final class WriteRoutes {
         if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
         IdempotencyKey key = IdempotencyKey.ofHeader(header);
         Fields body = Fields.parse(kind == Orders.VOID && request.body().length == 0 ? NO_FIELDS : request.body());
-        return submit(request, kind, request.parameter(), key, body).thenApply(answer -> {
+        Preference preference = Preference.of(request);
+        return submit(request, preference, kind, request.parameter(), key, body).thenApply(answer -> {
             if (kind == Orders.PAYMENT) traffic.time(request.startNanos());
-            return answer.response();
+            return preference.mark(answer.response());
         });
     }
 
     private CompletableFuture<Response> batch(Request request) {
+        Preference preference = Preference.of(request);
         boolean[] hasPayments = {false};
         return Answer.batch(request, () -> request.fields("requests"), "requests", element -> {
             Fields item = Fields.item(element, "each of 'requests'").only("path", "key", "body");
             hasPayments[0] |= item.string("path").equals(Orders.PAYMENT.path());
-            return item(request, item);
+            return item(request, preference, item);
         }).thenApply(response -> {
             if (hasPayments[0]) traffic.time(request.startNanos());
-            return response;
+            return preference.mark(response);
         });
     }
 
-    private CompletableFuture<Answer> item(Request request, Fields item) {
+    private CompletableFuture<Answer> item(Request request, Preference preference, Fields item) {
         String path = item.string("path");
-        if (path.equals(ACCOUNTS)) return createAccount(request, item.object("body"));
+        if (path.equals(ACCOUNTS)) return createAccount(request, preference, item.object("body"));
         String id = "";
         if (path.startsWith(HOLDS) && path.lastIndexOf('/') > HOLDS.length()) {
             id = path.substring(HOLDS.length(), path.lastIndexOf('/'));
@@ -72,18 +77,26 @@ final class WriteRoutes {
         }
         for (Orders kind : ORDERS) {
             if (kind.path().equals(path))
-                return submit(request, kind, id, IdempotencyKey.of(item.string("key"), "'key'"), item.object("body"));
+                return submit(request, preference, kind, id, IdempotencyKey.of(item.string("key"), "'key'"),
+                        item.object("body"));
         }
         throw item.invalid("path", "must be /v1/accounts or the path of a keyed request, such as /v1/payments");
     }
 
-    private static CompletableFuture<Answer> createAccount(Request request, Fields body) {
+    private static CompletableFuture<Answer> createAccount(Request request, Preference preference, Fields body) {
         AccountDefinition definition = Orders.definition(body);
         return Precedents.create(request.gateway(), definition, () -> request.gateway().createAccount(definition))
-                .thenApply(outcome -> Answer.of(outcome, account -> json -> AccountRoutes.writeNew(json, account)));
+                .thenApply(outcome -> Answer.of(outcome, account -> json -> {
+                    if (preference == Preference.MINIMAL) {
+                        Documents.minimal(json, account.id());
+                    } else {
+                        AccountRoutes.writeNew(json, account);
+                    }
+                }));
     }
 
-    private CompletableFuture<Answer> submit(Request request, Orders kind, String id, IdempotencyKey key, Fields body) {
+    private CompletableFuture<Answer> submit(Request request, Preference preference, Orders kind, String id,
+            IdempotencyKey key, Fields body) {
         Gateway gateway = request.gateway();
         Ids ids = gateway.ids();
         Order order = kind.read(body, id, ids);
@@ -93,7 +106,13 @@ final class WriteRoutes {
         return decided.handle((outcome, failure) -> {
             Answer answer = failure != null
                     ? Answer.of(failure)
-                    : Answer.of(outcome, recorded -> json -> Documents.created(json, ids, recorded));
+                    : Answer.of(outcome, recorded -> json -> {
+                        if (preference == Preference.MINIMAL) {
+                            Documents.minimal(json, Documents.createdId(ids, recorded));
+                        } else {
+                            Documents.created(json, ids, recorded);
+                        }
+                    });
             if (kind == Orders.PAYMENT || kind == Orders.CAPTURE) traffic.count(answer);
             return answer;
         });

@@ -26,8 +26,9 @@ final class Proposals {
     /** Entries that may be in flight. All but the first must be full. */
     static final int MAX_IN_FLIGHT = 4;
     static final int MAX_WAITING_BYTES = 32 << 20;
-    /** New work is refused once more than an entry's worth is waiting, and some of it for this long. */
-    static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** New work is refused once more than an entry's worth is waiting, and some of it for this long. It is well
+     * beyond the queue that admission allows, so only a shard that is hotter than the rest refuses admitted work. */
+    static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
     /** By then the gateway has given up on the frame. */
     static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
 

@@ -9,14 +9,17 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room, and is refused if it
- * has not started within half a second.</b>
+ * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room. It waits for that in
+ * order, for up to two seconds, unless its caller floods the lane.</b>
  *
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
- * in the last quarter of a second if that is more, so that a slow disk or a distant peer does not starve it. Callers
- * take turns. A caller's requests start in order, unless the oldest has used up half of its wait: then the newest go
- * first, since their senders are surely still there. Waiting costs nothing, so it also slows a flood to a rate at which
- * refusing is cheap. Nothing here remembers an overload once it has passed.
+ * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns.
+ *
+ * <p>A caller floods the lane once its line has been long for two seconds. Its newest requests then go first, since
+ * their senders are surely still there, and those that have waited half a second are refused. A burst, a failover or a
+ * cold start ends before that, and a caller that waits for its answers never makes a long line, so refusals do not add
+ * retries to them. Waiting costs nothing, so it also slows a flood to a rate at which refusing is cheap. Nothing here
+ * remembers an overload once it has passed.
  */
 final class Admission {
     /** A request in line. */
@@ -30,8 +33,11 @@ final class Admission {
         void refuse();
     }
 
-    static final long WAIT_NANOS = MILLISECONDS.toNanos(500);
-    private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(250);
+    private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
+    private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(500);
+    private static final int LONG_LINE = 64;
+    /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
+    private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
     /** A caller's turn ends once it has started this cost, on one connection or on many. */
     static final int TURN_BYTES = 64 << 10;
 
@@ -41,6 +47,8 @@ final class Admission {
     private static final class Line {
         final Object caller;
         final ArrayDeque<Ticket> tickets = new ArrayDeque<>();
+        /** When it last was short. */
+        long shortNanos;
 
         Line(Object caller) {
             this.caller = caller;
@@ -81,6 +89,7 @@ final class Admission {
             lines.put(caller, line);
             turns.add(line);
         }
+        if (line.tickets.size() <= LONG_LINE) line.shortNanos = nowNanos;
         line.tickets.add(new Ticket(waiter, nowNanos));
     }
 
@@ -114,7 +123,7 @@ final class Admission {
         long begun = stopwatch.getAsLong();
         while (!turns.isEmpty() && hasRoom()) {
             Line line = turns.element();
-            Ticket next = waited(line) > WAIT_NANOS / 2 ? line.tickets.removeLast() : line.tickets.removeFirst();
+            Ticket next = floods(line) ? line.tickets.removeLast() : line.tickets.removeFirst();
             if (next.waiter.isWaiting()) next.waiter.start();
             if (line.tickets.isEmpty() || startedInTurn >= TURN_BYTES) endTurn();
             if (stopwatch.getAsLong() - begun > lane.sliceNanos) return !turns.isEmpty() && hasRoom();
@@ -127,7 +136,7 @@ final class Admission {
         if (turns.isEmpty()) return false;
         long begun = stopwatch.getAsLong();
         for (Line line : List.copyOf(turns)) {
-            while (!line.tickets.isEmpty() && waited(line) >= WAIT_NANOS) {
+            while (!line.tickets.isEmpty() && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
                 if (stopwatch.getAsLong() - begun > sliceNanos) return true;
                 Waiter stale = line.tickets.removeFirst().waiter;
                 if (stale.isWaiting()) stale.refuse();
@@ -138,6 +147,10 @@ final class Admission {
             }
         }
         return false;
+    }
+
+    private boolean floods(Line line) {
+        return line.tickets.size() > LONG_LINE && nowNanos - line.shortNanos >= WAIT_NANOS;
     }
 
     private long waited(Line line) {

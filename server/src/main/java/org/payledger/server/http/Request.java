@@ -34,6 +34,11 @@ public final class Request {
         return exchange.header(name);
     }
 
+    /** A header that is a list, with the values of all its lines joined by commas. Empty if it was not sent. */
+    public String listHeader(CharSequence name) {
+        return String.join(",", exchange.head.headers().getAll(name));
+    }
+
     public byte[] body() {
         return body;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +77,7 @@ class AdmissionTest {
         assertThat(finished).hasSize(1000 * PEAK)
                 .allMatch(request -> request.startedMillis - request.arrivedMillis < 5);
         assertThat(refused).isBetween(950 * (times - 1) * PEAK, 1050 * (times - 1) * PEAK);
-        assertThat(underWay).hasSizeLessThan(260 * PEAK);
+        assertThat(underWay).hasSizeLessThan(310 * PEAK);
 
         run(1000, 5, () -> offer("a", PEAK / 2));
         run(100, 5, () -> offer("a", PEAK / 2));
@@ -92,9 +93,27 @@ class AdmissionTest {
     }
 
     @Test
+    void refusesNothingWhileTheLedgerStandsStillForOverASecond() {
+        run(1500, 5000, () -> offer("a", PEAK / 2));
+        assertThat(refused).isZero();
+        run(3000, 5, () -> offer("a", PEAK / 2));
+        assertThat(finished).hasSizeGreaterThan(4000 * PEAK / 2);
+    }
+
+    @Test
+    void neverRefusesACallerThatWaitsForItsAnswers() {
+        admission = new Admission(Lane.WRITES, 4 * COST, 4 * COST, () -> 0);
+        offer("a", 48);
+        AtomicInteger replaced = new AtomicInteger();
+        run(10_000, 120, () -> offer("a", finished.size() - replaced.getAndSet(finished.size())));
+        assertThat(refused).isZero();
+        assertThat(finished).hasSizeGreaterThan(300);
+    }
+
+    @Test
     void makesRoomForWritesThatAreSlowOnlyBecauseTheyTravelFar() {
-        run(5000, 150, () -> offer("a", PEAK / 2));
-        run(1000, 150, () -> offer("a", PEAK / 2));
+        run(8000, 200, () -> offer("a", PEAK / 2));
+        run(1000, 200, () -> offer("a", PEAK / 2));
         assertThat(refused).isZero();
         assertThat(finished).hasSize(1000 * PEAK / 2);
     }
