@@ -20,6 +20,15 @@
       <artifactId>payledger-ledger</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.payledger</groupId>
+      <artifactId>payledger-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

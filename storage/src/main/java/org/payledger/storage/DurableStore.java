@@ -2,10 +2,12 @@ package org.payledger.storage;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 
 /**
- * One replica's store on disk. One thread at a time calls it, unless a method says otherwise. Damage is thrown as
+ * One replica's store on disk. One thread at a time, its owner, calls it, unless a method says otherwise. Damage is thrown as
  * {@link DamagedStore}, and a failing or full disk as {@link java.io.UncheckedIOException}; either may surface at a
  * later call than the one that caused it. After one, close the store.
  *
@@ -20,7 +22,7 @@ public interface DurableStore extends Store, AutoCloseable {
     /**
      * Makes everything written so far durable, as the state at a log index, and links it into {@code directory},
      * which is created if it is missing. Returns at once; later writes are not included. Checkpoints finish in order,
-     * on a background thread.
+     * on the owner's thread. A restore or a close fails those that have not finished.
      */
     CompletableFuture<Void> checkpoint(long logIndex, Path directory);
 
@@ -32,7 +34,7 @@ public interface DurableStore extends Store, AutoCloseable {
 
     /**
      * Replaces the whole state with a checkpoint directory's, atomically and durably, after checking every file that
-     * the store does not already hold. The directory is left as it is. Open views keep the old state.
+     * the store does not already hold. The directory is left as it is. Open views keep the old state. It blocks.
      */
     void restore(Path directory);
 
@@ -43,15 +45,25 @@ public interface DurableStore extends Store, AutoCloseable {
     FileCheck checkFiles();
 
     /**
-     * Whether background work is falling behind, so that new work should be refused. Writes are still accepted, and
-     * block only if they keep coming. Any thread may ask.
+     * Whether flushes have kept up with writes. If not, the owner must write no more until {@code wake} has run, for
+     * only that bounds the store's memory. Writes themselves never wait.
      */
+    boolean hasRoom(Runnable wake);
+
+    /**
+     * Runs some reads on a worker, against a view, and then {@code wake} on the owner's thread. The same reads of the
+     * store are then answered from memory, as far as the cache reaches. What the reads throw is dropped, since the
+     * owner's own will throw it again.
+     */
+    void fetch(Consumer<StoreReader> reads, Runnable wake);
+
+    /** Whether merges are falling so far behind that new work should be refused. Any thread may ask. */
     boolean congested();
 
     /** Any thread may ask. */
     StoreUsage usage();
 
-    /** Drops whatever was written after the last checkpoint, as a crash would. */
+    /** Drops whatever was written after the last checkpoint, as a crash would. It blocks. */
     @Override
     void close();
 }

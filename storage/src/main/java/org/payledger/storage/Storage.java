@@ -1,25 +1,35 @@
 package org.payledger.storage;
 
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
+import org.payledger.runtime.Loop;
 import org.payledger.storage.lsm.LsmStorage;
 
-/** A node's stores, with the memory budget and the background threads that they share. Thread-safe. */
-public interface Storage extends AutoCloseable {
-    /** Starts the engine, with a budget for the write buffers and caches of all stores together. */
+/** A node's stores, with the memory budget that they share. It has no threads and reads no clock. Thread-safe. */
+public interface Storage {
+    /**
+     * @param memoryBytes a budget for the write buffers and caches of all stores together
+     * @param random names files and salts hashes, so no two processes may share its sequence; the engine takes it over
+     */
+    static Storage create(long memoryBytes, RandomGenerator random) {
+        return new LsmStorage(memoryBytes, random);
+    }
+
     static Storage create(long memoryBytes) {
-        return new LsmStorage(memoryBytes);
+        return create(memoryBytes, new SecureRandom());
     }
 
     /**
      * Opens the store in a directory at its last checkpoint, or an empty one if it has none. The directory is created
-     * if it is missing, and belongs to the store alone.
+     * if it is missing, and belongs to the store alone. This call blocks. Afterwards the loop owns the store, and the
+     * loop's workers do its slow work.
      *
      * @throws DamagedStore if the checkpoint is damaged
      * @throws UnknownFormat if an unknown release wrote it
      */
-    DurableStore open(Path directory);
+    DurableStore open(Path directory, Loop loop);
 
-    /** Stops the background threads. Close the stores first. */
-    @Override
-    void close();
+    /** Opens a store for a program that has no loop. Each call does the slow work that it causes before it returns. */
+    DurableStore open(Path directory);
 }

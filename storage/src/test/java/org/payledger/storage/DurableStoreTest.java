@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.storage.files.Disk;
@@ -22,11 +21,6 @@ class DurableStoreTest {
     private final Storage storage = Storage.create(1 << 20);
     private final Random random = new Random(1);
     private final Model model = new Model();
-
-    @AfterEach
-    void stop() {
-        storage.close();
-    }
 
     private DurableStore open(String name) {
         return storage.open(root.resolve(name));

@@ -1,13 +1,25 @@
 package org.payledger.ledger.store;
 
+import java.util.Arrays;
+
 /** One replica's state. Reads see every earlier write. The store may keep the arrays that it is given. */
 public interface Store extends StoreReader {
     void put(Table table, byte[] key, byte[] value);
+
+    /** Copies the key and the value, so their buffers may be reused. */
+    default void put(Table table, byte[] key, int keyLength, byte[] value, int offset, int length) {
+        put(table, Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + length));
+    }
 
     void delete(Table table, byte[] key);
 
     /** Appends a journal record, kept for ever, and returns its position. */
     long append(byte[] record);
+
+    /** Copies the record, so its buffer may be reused. */
+    default long append(byte[] record, int offset, int length) {
+        return append(Arrays.copyOfRange(record, offset, offset + length));
+    }
 
     /**
      * Tells the store the ledger's time, before the writes of each log entry. A row of an {@linkplain Table#expires

@@ -1,5 +1,6 @@
 package org.payledger.ledger.store;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,27 @@ public interface StoreReader {
 
     byte @Nullable [] get(Table table, byte[] key);
 
-    /** Says that these rows will be read soon, so that the store can wait for memory once and not once for each. */
-    default void prefetch(Table table, List<byte[]> keys) {}
+    /** Like {@link #get}, but points a slice at the value, which is good until the next call on the store. */
+    default boolean find(Table table, byte[] key, int keyLength, Slice value) {
+        byte[] found = get(table, Arrays.copyOf(key, keyLength));
+        if (found != null) value.set(found, 0, found.length);
+        return found != null;
+    }
+
+    /**
+     * Says that these rows will be read soon, so that the store can wait for memory once and not once for each.
+     *
+     * @return false if reading them may have to wait for the disk
+     */
+    default boolean prefetch(Table table, Keys keys) {
+        return true;
+    }
+
+    default void prefetch(Table table, List<byte[]> keys) {
+        Keys copies = new Keys();
+        keys.forEach(key -> copies.add(key, 0, key.length));
+        prefetch(table, copies);
+    }
 
     /** Visits the rows whose key is at least {@code from}, in unsigned byte order, until the visitor stops. */
     void scan(Table table, byte[] from, RowVisitor visitor);

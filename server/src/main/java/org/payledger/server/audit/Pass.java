@@ -73,7 +73,7 @@ final class Pass {
 
     /** Works until about a deadline, by {@link System#nanoTime}. Returns whether the pass is complete. */
     boolean advance(StoreReader view, long deadlineNanos) {
-        filesChecked = filesChecked || files.advance(deadlineNanos);
+        filesChecked = filesChecked || files.advance(() -> System.nanoTime() - deadlineNanos >= 0);
         if (!filesChecked) return false;
         newRecords = seenPosition < 0 ? 0 : view.lastPosition() - seenPosition;
         seenPosition = view.lastPosition();

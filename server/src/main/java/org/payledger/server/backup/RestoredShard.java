@@ -23,7 +23,7 @@ public final class RestoredShard {
     public static void prepare(int shard, Path checkpoint) throws IOException {
         if (shard != 0) return;
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
-        try (Storage storage = Storage.create(MEMORY_BYTES); DurableStore store = storage.open(work)) {
+        try (DurableStore store = Storage.create(MEMORY_BYTES).open(work)) {
             store.restore(checkpoint);
             turnApiKeysOff(store);
             Disk.deleteTree(checkpoint);

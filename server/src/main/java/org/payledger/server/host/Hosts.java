@@ -33,7 +33,7 @@ public final class Hosts {
     private final MeterRegistry registry;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
 
-    /** Takes over the consensus and storage, and closes them in the end. */
+    /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
             Loops loops, MeterRegistry registry) {
         this.loops = loops;
@@ -59,7 +59,8 @@ public final class Hosts {
 
     /** Starts a replica from whatever is on disk. */
     public ShardHost open(int shard, LedgerRules rules, SlotMap genesis, Supplier<List<Integer>> holders) {
-        var state = new ShardState(storage, directory.store(shard), store -> new Shard(shard, rules, genesis, store));
+        var state = new ShardState(storage, loops.ofShard(shard), directory.store(shard),
+                store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
         var host = new ShardHost(shard, loops.ofShard(shard), state, clock, entries,
@@ -93,10 +94,7 @@ public final class Hosts {
     public CompletableFuture<Void> close() {
         return CompletableFuture
                 .allOf(open.values().stream().map(ShardHost::close).toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> consensus.close()).thenCompose(_ -> loops.first().offload(Loop.Workers.URGENT, () -> {
-                    storage.close();
-                    return null;
-                }));
+                .thenCompose(_ -> consensus.close());
     }
 
     private void gauge(ShardHost host, String name, String description, ToDoubleFunction<ShardHost> value) {

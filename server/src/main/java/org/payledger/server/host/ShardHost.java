@@ -219,6 +219,11 @@ public final class ShardHost {
         }
 
         @Override
+        public boolean isReadyFor(long index, ByteBuffer entry, Runnable wake) {
+            return state.get().store().hasRoom(wake);
+        }
+
+        @Override
         public void apply(long index, ByteBuffer entry, @Nullable List<Caller> callers) {
             if (callers != null) proposals.settled();
             int answered = 0;

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.Store;
+import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
@@ -16,13 +17,15 @@ final class ShardState {
     record Open(Shard shard, DurableStore store, ReplacedRows replaced) {}
 
     private final Storage storage;
+    private final Loop loop;
     private final Path directory;
     private final Function<Store, Shard> shards;
     private volatile @Nullable Open open;
     private volatile boolean suspect;
 
-    ShardState(Storage storage, Path directory, Function<Store, Shard> shards) {
+    ShardState(Storage storage, Loop loop, Path directory, Function<Store, Shard> shards) {
         this.storage = storage;
+        this.loop = loop;
         this.directory = directory;
         this.shards = shards;
     }
@@ -70,11 +73,11 @@ final class ShardState {
 
     private DurableStore openStore() throws IOException {
         try {
-            return storage.open(directory);
+            return storage.open(directory, loop);
         } catch (DamagedStore _) {
             // These are only working copies. If the checkpoint is damaged too, restoring it says so.
             Disk.deleteTree(directory);
-            return storage.open(directory);
+            return storage.open(directory, loop);
         }
     }
 }

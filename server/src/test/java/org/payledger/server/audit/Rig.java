@@ -252,6 +252,5 @@ final class Rig implements AutoCloseable {
         desks.forEach(Desk::close);
         loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
         nodes.forEach(node -> node.stores.forEach(DurableStore::close));
-        storage.close();
     }
 }

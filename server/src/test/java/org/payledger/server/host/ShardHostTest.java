@@ -43,7 +43,7 @@ class ShardHostTest {
     private int logged;
 
     ShardHostTest(@TempDir Path directory) throws IOException {
-        state = new ShardState(storage, directory,
+        state = new ShardState(storage, loop, directory,
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
         host = new ShardHost(0, loop, state, (_, _) -> OptionalLong.of(1), new SimpleMeterRegistry().summary("entries"),
@@ -53,7 +53,6 @@ class ShardHostTest {
     @AfterEach
     void close() {
         state.close();
-        storage.close();
     }
 
     @Test

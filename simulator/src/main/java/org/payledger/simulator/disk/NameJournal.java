@@ -16,6 +16,11 @@ final class NameJournal {
     record Edit(Inode.Directory directory, String name, @Nullable Inode inode) {}
 
     private final List<List<Edit>> pending = new ArrayList<>();
+    private boolean reorders;
+
+    void reorder() {
+        reorders = true;
+    }
 
     void change(Edit... edits) {
         for (Edit edit : edits)
@@ -36,10 +41,15 @@ final class NameJournal {
 
     void losePower(RandomGenerator random) {
         Set<Inode.Directory> stopped = new HashSet<>();
+        Set<String> stoppedNames = new HashSet<>();
         double survival = random.nextDouble();
         for (List<Edit> change : pending) {
-            if (touches(change, stopped) || random.nextDouble() > survival) {
+            boolean held = reorders
+                    ? change.stream().anyMatch(edit -> stoppedNames.contains(edit.name()))
+                    : touches(change, stopped);
+            if (held || random.nextDouble() > survival) {
                 change.forEach(edit -> stopped.add(edit.directory()));
+                change.forEach(edit -> stoppedNames.add(edit.name()));
             } else {
                 persist(change);
             }

@@ -53,6 +53,11 @@ public final class SimulatedDisk {
         failing = which;
     }
 
+    /** Lets a power loss keep any of a directory's unsynced changes of different names, as POSIX allows. */
+    public void reorderNames() {
+        names.reorder();
+    }
+
     /** While the disk is full, no file can be made or grow. */
     public void setFull(boolean isFull) {
         full = isFull;

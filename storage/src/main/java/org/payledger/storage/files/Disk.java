@@ -43,12 +43,18 @@ public final class Disk {
         }
     }
 
-    /** Creates a directory and its missing parents, durably. */
+    /**
+     * Creates a directory and its missing parents, durably. One that exists is made durable too, since the process that
+     * made it may have been killed before it could. That cannot be so under a parent that is closed to us.
+     */
     public static void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
+        if (parent == null) return;
+        if (!Files.isDirectory(directory)) {
             createDirectories(parent);
             Files.createDirectories(directory);
+            sync(parent);
+        } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
             sync(parent);
         }
     }

@@ -43,28 +43,28 @@ final class BlockIndex {
     }
 
     /** The only block that can hold a key. */
-    int blockOf(byte[] key, long prefix) {
+    int blockOf(byte[] key, int keyLength, long prefix) {
         int low = 0;
         for (int high = blocks - 1; low < high;) {
             int middle = (low + high + 1) >>> 1;
             long separator = prefix(middle);
-            if (separator < prefix || (separator == prefix && separatorAtMost(middle, key))) low = middle;
+            if (separator < prefix || (separator == prefix && separatorAtMost(middle, key, keyLength))) low = middle;
             else
                 high = middle - 1;
         }
         return low;
     }
 
-    private boolean separatorAtMost(int block, byte[] key) {
+    private boolean separatorAtMost(int block, byte[] key, int keyLength) {
         long end = 2L * Long.BYTES * blocks + (long) Integer.BYTES * block;
         int from = columns.get(INT, end - Integer.BYTES);
         int length = columns.get(INT, end) - from;
         long start = (long) FIXED_BYTES_PER_BLOCK * blocks + from;
-        for (int i = Long.BYTES; i < Math.min(length, key.length); i++) {
+        for (int i = Long.BYTES; i < Math.min(length, keyLength); i++) {
             int order = Byte.compareUnsigned(columns.get(ValueLayout.JAVA_BYTE, start + i), key[i]);
             if (order != 0) return order < 0;
         }
-        return length <= key.length;
+        return length <= keyLength;
     }
 
     /** Collects the index while a run is written. */

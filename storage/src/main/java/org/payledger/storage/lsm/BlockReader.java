@@ -21,6 +21,7 @@ final class BlockReader {
     int start;
     int end;
 
+    private final BlockCache.Access cache;
     private Run run;
     private byte[] buffer = Bytes.NONE;
     private byte[] inflated = Bytes.NONE;
@@ -28,7 +29,8 @@ final class BlockReader {
     private int firstBuffered;
     private int endBuffered;
 
-    BlockReader(Run run) {
+    BlockReader(Run run, BlockCache.Access cache) {
+        this.cache = cache;
         this.run = run;
     }
 
@@ -47,9 +49,17 @@ final class BlockReader {
 
     void load(int block) {
         if (block == loaded) return;
-        check(block);
-        rows = buffer;
-        if (run.info.compressed()) inflate(block);
+        byte[] cached = cache.get(run, block);
+        if (cached != null) {
+            rows = cached;
+            start = 0;
+            end = cached.length;
+        } else {
+            check(block);
+            rows = buffer;
+            if (run.info.compressed()) inflate(block);
+            cache.offer(run, block, rows, start, end);
+        }
         loaded = block;
     }
 

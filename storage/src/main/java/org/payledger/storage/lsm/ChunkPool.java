@@ -8,9 +8,12 @@ final class ChunkPool {
     static final int CHUNK_BYTES = 1 << 16;
 
     final IndexPool indexes;
+    /** Mixed into the memtables' hashes. Callers choose their keys, and must not be able to choose their slots. */
+    final long scrambler;
     private final Queue<byte[]> free;
 
-    ChunkPool(long maxBytes) {
+    ChunkPool(long maxBytes, long scrambler) {
+        this.scrambler = scrambler;
         indexes = new IndexPool(maxBytes / 2);
         free = new LinkedBlockingQueue<>(Math.clamp(maxBytes / CHUNK_BYTES, 1, Integer.MAX_VALUE));
     }

@@ -2,15 +2,16 @@ package org.payledger.storage.lsm;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
@@ -33,14 +34,14 @@ final class DirectoryCheck implements FileCheck {
     }
 
     @Override
-    public boolean advance(long deadlineNanos) {
+    public boolean advance(BooleanSupplier enough) {
         try {
             if (runs == null) runs = new ArrayDeque<>(directory.neededRuns());
             while (!runs.isEmpty()) {
-                if (!finish(runs.element(), deadlineNanos)) return false;
+                if (!finish(runs.element(), enough)) return false;
                 runs.remove();
                 reading = null;
-                if (System.nanoTime() - deadlineNanos >= 0) break;
+                if (enough.getAsBoolean()) break;
             }
             return runs.isEmpty();
         } catch (IOException e) {
@@ -48,14 +49,14 @@ final class DirectoryCheck implements FileCheck {
         }
     }
 
-    private boolean finish(RunInfo run, long deadlineNanos) throws IOException {
+    private boolean finish(RunInfo run, BooleanSupplier enough) throws IOException {
         Path path = directory.pathOf(run);
         if (reading == null) reading = new Reading(run, path);
         // A handle that the store has kept would still read a file that was deleted or replaced.
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            if (file.length() != run.fileBytes()) throw new EOFException();
+        try (FileChannel file = FileChannel.open(path)) {
+            if (file.size() != run.fileBytes()) throw new EOFException();
             while (!reading.step(file)) {
-                if (System.nanoTime() - deadlineNanos >= 0) return false;
+                if (enough.getAsBoolean()) return false;
             }
             return true;
         } catch (IOException | DamagedStore e) {
@@ -82,7 +83,7 @@ final class DirectoryCheck implements FileCheck {
         }
 
         /** Returns whether the run is done. */
-        boolean step(RandomAccessFile file) throws IOException {
+        boolean step(FileChannel file) throws IOException {
             if (filterRead < run.filterBytes()) {
                 int length = (int) Math.min(CHUNK_BYTES, run.filterBytes() - filterRead);
                 summary.update(read(file, run.blockBytes() + filterRead, length), 0, length);
@@ -95,7 +96,7 @@ final class DirectoryCheck implements FileCheck {
             return block == run.blocks();
         }
 
-        private BlockIndex readIndex(RandomAccessFile file) throws IOException {
+        private BlockIndex readIndex(FileChannel file) throws IOException {
             MemorySegment bytes = Arena.ofAuto().allocate(run.indexBytes(), Long.BYTES);
             for (long at = 0; at < run.indexBytes(); at += CHUNK_BYTES) {
                 int length = (int) Math.min(CHUNK_BYTES, run.indexBytes() - at);
@@ -107,7 +108,7 @@ final class DirectoryCheck implements FileCheck {
             return new BlockIndex(bytes, run.blocks());
         }
 
-        private void checkBlocks(RandomAccessFile file, BlockIndex blocks) throws IOException {
+        private void checkBlocks(FileChannel file, BlockIndex blocks) throws IOException {
             long from = blocks.start(block);
             int after = block + 1;
             while (after < run.blocks() && blocks.start(after + 1) - from <= CHUNK_BYTES)
@@ -121,10 +122,9 @@ final class DirectoryCheck implements FileCheck {
             }
         }
 
-        private byte[] read(RandomAccessFile file, long offset, int length) throws IOException {
+        private byte[] read(FileChannel file, long offset, int length) throws IOException {
             buffer = Bytes.atLeast(buffer, length);
-            file.seek(offset);
-            file.readFully(buffer, 0, length);
+            RunFile.readFully(file, offset, buffer, length);
             return buffer;
         }
     }

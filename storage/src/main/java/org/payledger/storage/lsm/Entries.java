@@ -49,9 +49,9 @@ final class Entries {
         return (lastChunk << OFFSET_BITS) + Math.min(used, ChunkPool.CHUNK_BYTES) / ALIGNMENT;
     }
 
-    int append(int previous, byte[] key, byte[] value, int valueLength) {
+    int append(int previous, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
         int stored = Math.max(valueLength, 0);
-        int needed = HEADER_BYTES + key.length + stored;
+        int needed = HEADER_BYTES + keyLength + stored;
         // A row that was rewritten once will be again, and its varints grow.
         int size = (needed + (previous == NONE ? 0 : Long.BYTES) + ALIGNMENT - 1) & -ALIGNMENT;
         if (size > ChunkPool.CHUNK_BYTES - used) addChunk(size);
@@ -59,9 +59,9 @@ final class Entries {
         int at = used;
         Bytes.putInt(chunk, at, previous);
         Bytes.putInt(chunk, at + VALUE_LENGTH, valueLength);
-        Bytes.putInt(chunk, at + KEY_LENGTH, key.length | (size - needed) << Short.SIZE);
-        System.arraycopy(key, 0, chunk, at + HEADER_BYTES, key.length);
-        System.arraycopy(value, 0, chunk, at + HEADER_BYTES + key.length, stored);
+        Bytes.putInt(chunk, at + KEY_LENGTH, keyLength | (size - needed) << Short.SIZE);
+        System.arraycopy(key, 0, chunk, at + HEADER_BYTES, keyLength);
+        System.arraycopy(value, valueOffset, chunk, at + HEADER_BYTES + keyLength, stored);
         if (previous != NONE) chunk(previous)[offset(previous) + REPLACED] = 1;
         used += size;
         bytes += size;
@@ -76,7 +76,7 @@ final class Entries {
     }
 
     /** Changes an entry's value in place, if it fits. */
-    boolean overwrite(int address, byte[] value, int valueLength) {
+    boolean overwrite(int address, byte[] value, int valueOffset, int valueLength) {
         byte[] chunk = chunk(address);
         int at = offset(address);
         int stored = Math.max(valueLength, 0);
@@ -84,7 +84,7 @@ final class Entries {
         if (spare < 0) return false;
         Bytes.putInt(chunk, at + VALUE_LENGTH, valueLength);
         chunk[at + SPARE] = (byte) Math.min(spare, 0xFF);
-        System.arraycopy(value, 0, chunk, at + HEADER_BYTES + keyLength(chunk, at), stored);
+        System.arraycopy(value, valueOffset, chunk, at + HEADER_BYTES + keyLength(chunk, at), stored);
         return true;
     }
 

@@ -2,16 +2,21 @@ package org.payledger.storage.lsm;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.storage.StoreUsage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A store's trees and active memtables, from an opening or a restore until the next. The shard's thread owns it. */
 final class Forest {
+    private static final Logger LOG = LoggerFactory.getLogger(Forest.class);
     /** Larger memtables save little merging, and their flushes take the processor for longer. */
     private static final long MAX_MEMTABLE_BYTES = 24 << 20;
     private static final long EXPIRY_INTERVAL_MICROS = 60_000_000;
@@ -19,7 +24,10 @@ final class Forest {
     final LsmView reader;
     private final Path home;
     private final LsmStorage storage;
-    private final FlushQueue queue;
+    private final Workers workers;
+    private final Upkeep upkeep;
+    private final BlockCache blocks;
+    private final AtomicReference<@Nullable Runnable> awaitingRoom = new AtomicReference<>();
     private final Tree[] trees = new Tree[Shape.ALL.size()];
     private final Memtable[] active = new Memtable[trees.length];
     private final AtomicLong frozenBytes = new AtomicLong();
@@ -27,48 +35,51 @@ final class Forest {
     private long maxActiveBytes;
     private long nowMicros;
     private long nextExpiryMicros = Long.MIN_VALUE;
+    /** While this is set the reader keeps its runs, since it is their blocks that were fetched. */
+    private boolean fetched;
     private byte[] page = Bytes.NONE;
 
-    Forest(LsmStorage storage, Path home, StoreDirectory directory, Manifest manifest, List<Run> runs) {
+    Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
+            List<Run> runs) {
         this.storage = storage;
         this.home = home;
-        queue = new FlushQueue(storage.workers.flusher());
+        this.workers = workers;
+        upkeep = new Upkeep(workers, this::wake);
+        blocks = new BlockCache(() -> storage.maxActiveBytes() / 2);
         maxActiveBytes = storage.maxActiveBytes();
         TreeReader[] readers = new TreeReader[trees.length];
         for (int i = 0; i < trees.length; i++) {
             Shape shape = Shape.ALL.get(i);
             List<Run> own = runs.stream().filter(run -> run.info.tree().equals(shape.name())).toList();
-            trees[i] = new Tree(shape, own, directory, storage.workers, queue::fail);
+            trees[i] = new Tree(shape, own, directory, workers, upkeep);
             active[i] = new Memtable(storage.chunks, 0);
-            readers[i] = TreeReader.following(active[i], trees[i]);
+            readers[i] = TreeReader.following(active[i], trees[i], blocks::find);
         }
-        byte[][] tail = manifest.journalTail().toArray(new byte[JournalPage.RECORDS][]);
-        reader = new LsmView(home, readers, tail, manifest.lastPosition());
+        reader = new LsmView(home, readers, new JournalTail(manifest.journalTail()), manifest.lastPosition());
     }
 
-    void put(int tree, byte[] key, byte[] value, int valueLength) {
+    void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
         reader.requireOpen();
         Memtable memtable = active[tree];
         long before = memtable.bytes();
-        memtable.put(key, value, valueLength);
+        memtable.put(key, keyLength, value, valueOffset, valueLength);
         long after = memtable.bytes();
         activeBytes += after - before;
         // A table that is rewritten gains from every row that stays in memory, so only the budget limits it.
         if (memtable.crowded() || (after > MAX_MEMTABLE_BYTES && trees[tree].shape.use() != Shape.Use.REWRITTEN)) {
             freeze(tree);
-            awaitRoom();
         } else if (activeBytes > maxActiveBytes) {
             freeze(largest());
-            awaitRoom();
         }
     }
 
-    long append(byte[] record) {
+    long append(byte[] record, int offset, int length) {
         long position = reader.lastPosition + 1;
-        reader.journalTail[JournalPage.indexOf(position)] = record;
-        if (position % JournalPage.RECORDS == 0) {
-            page = Bytes.atLeast(page, JournalPage.maxBytes(reader.journalTail));
-            put(Shape.JOURNAL, JournalPage.key(position), page, JournalPage.pack(reader.journalTail, page));
+        JournalTail tail = reader.journalTail;
+        tail.add(record, offset, length);
+        if (tail.isFull()) {
+            page = Bytes.atLeast(page, tail.maxPageBytes());
+            put(Shape.JOURNAL, JournalPage.key(position), Long.BYTES, page, 0, tail.drainTo(page));
         }
         reader.lastPosition = position;
         return position;
@@ -76,16 +87,25 @@ final class Forest {
 
     void advance(long micros, long expiredBeforeMicros, long lifeMicros) {
         reader.requireOpen();
-        queue.throwIfFailed();
+        upkeep.throwIfFailed();
         nowMicros = Math.max(nowMicros, micros);
         maxActiveBytes = storage.maxActiveBytes();
-        for (int tree = 0; tree < trees.length; tree++) {
-            if (reader.trees[tree].isBehind(trees[tree])) refresh(tree);
-        }
+        if (!fetched) catchUp();
+        fetched = false;
         if (micros >= nextExpiryMicros) {
             Retention retention = new Retention(micros, expiredBeforeMicros, lifeMicros);
             nextExpiryMicros = micros + Math.min(EXPIRY_INTERVAL_MICROS, retention.bucketMicros());
-            queue.require(() -> Arrays.stream(trees).forEach(tree -> tree.expire(retention)));
+            upkeep.ordered.add(() -> {
+                for (Tree tree : trees)
+                    tree.expire(retention);
+                return Workers.DONE;
+            });
+        }
+    }
+
+    private void catchUp() {
+        for (int tree = 0; tree < trees.length; tree++) {
+            if (reader.trees[tree].isBehind(trees[tree])) refresh(tree);
         }
     }
 
@@ -100,33 +120,53 @@ final class Forest {
     private void freeze(int tree) {
         Memtable full = active[tree];
         long bytes = full.bytes();
-        long newestMicros = nowMicros;
         trees[tree].freeze(full);
         active[tree] = new Memtable(storage.chunks, full.keys());
         full.release();
         refresh(tree);
         activeBytes -= bytes;
         frozenBytes.addAndGet(bytes);
-        queue.require(() -> {
-            trees[tree].flush(newestMicros, storage.chunks, storage.maxActiveBytes());
+        upkeep.ordered.add(new Flush(trees[tree], full, nowMicros, storage, () -> {
             frozenBytes.addAndGet(-bytes);
-        });
+            wake();
+        }));
     }
 
     private void refresh(int tree) {
-        reader.replace(tree, TreeReader.following(active[tree], trees[tree]));
+        reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find));
     }
 
-    private void awaitRoom() {
-        while (frozenBytes.get() > 2 * maxActiveBytes) {
-            queue.throwIfFailed();
-            LockSupport.parkNanos(200_000);
-        }
+    boolean hasRoom(Runnable wake) {
+        upkeep.throwIfFailed();
+        if (frozenBytes.get() <= 2 * maxActiveBytes) return true;
+        awaitingRoom.set(wake);
+        // The last flush may have ended, or failed, before it could see the request.
+        if (frozenBytes.get() <= 2 * maxActiveBytes) wake();
+        upkeep.throwIfFailed();
+        return false;
+    }
+
+    private void wake() {
+        Runnable waiting = awaitingRoom.getAndSet(null);
+        if (waiting != null) workers.onOwner(waiting);
+    }
+
+    void fetch(Consumer<StoreReader> reads, Runnable wake) {
+        reader.requireOpen();
+        catchUp();
+        fetched = true;
+        LsmView view = view(blocks.filling);
+        workers.urgently(() -> {
+            try (view) {
+                reads.accept(view);
+            } catch (RuntimeException e) {
+                LOG.debug("A fetch from {} failed", home, e);
+            }
+        }, wake);
     }
 
     /** Any thread may ask. */
     boolean congested() {
-        if (frozenBytes.get() > storage.maxActiveBytes() * 3 / 2) return true;
         for (Tree tree : trees) {
             if (tree.backlogged()) return true;
         }
@@ -145,24 +185,43 @@ final class Forest {
             if (active[tree].keys() > 0) freeze(tree);
         }
         long lastPosition = reader.lastPosition;
-        List<byte[]> tail = List.of(Arrays.copyOf(reader.journalTail, (int) (lastPosition % JournalPage.RECORDS)));
-        return queue.submit(() -> {
-            List<Layers> held = Arrays.stream(trees).map(Tree::acquire).toList();
-            try {
-                List<RunInfo> runs = new ArrayList<>();
-                held.forEach(layers -> runs.addAll(layers.infos()));
-                user.accept(new Manifest(logIndex, lastPosition, tail, runs));
-            } finally {
-                held.forEach(Layers::release);
+        List<byte[]> tail = reader.journalTail.records();
+        var done = new CompletableFuture<Void>();
+        upkeep.ordered.add(new Job() {
+            @Override
+            public long step() throws IOException {
+                List<Layers> held = Arrays.stream(trees).map(Tree::acquire).toList();
+                try {
+                    user.accept(new Manifest(logIndex, lastPosition, tail,
+                            held.stream().flatMap(layers -> layers.infos().stream()).toList()));
+                } finally {
+                    held.forEach(Layers::release);
+                }
+                return Workers.DONE;
+            }
+
+            @Override
+            public boolean isFatal(RuntimeException failure) {
+                return false;
+            }
+
+            @Override
+            public void end(@Nullable RuntimeException failure) {
+                workers.onOwner(() -> {
+                    if (failure == null) done.complete(null);
+                    else
+                        done.completeExceptionally(failure);
+                });
             }
         });
+        return done;
     }
 
-    LsmView view() {
+    LsmView view(BlockCache.Access cache) {
         reader.requireOpen();
         TreeReader[] readers = new TreeReader[trees.length];
-        Arrays.setAll(readers, tree -> TreeReader.pinned(active[tree], trees[tree]));
-        return new LsmView(home, readers, reader.journalTail.clone(), reader.lastPosition);
+        Arrays.setAll(readers, tree -> TreeReader.pinned(active[tree], trees[tree], cache));
+        return new LsmView(home, readers, new JournalTail(reader.journalTail.records()), reader.lastPosition);
     }
 
     /** Any thread may ask; the size of the active memtables may then be a little stale. */
@@ -172,18 +231,18 @@ final class Forest {
                 runs.stream().mapToLong(RunInfo::summaryBytes).sum(), activeBytes + frozenBytes.get());
     }
 
-    /** Waits for the flushes and checkpoints that have been asked for. */
-    void drain() {
-        queue.drain();
+    /** Abandons all background work. */
+    void stop() {
+        upkeep.stop();
     }
 
-    /** Whether no merge is running or due. */
+    /** Whether no background work is running or due. */
     boolean settled() {
-        return Arrays.stream(trees).allMatch(Tree::settled);
+        return upkeep.isIdle();
     }
 
     void close() {
-        drain();
+        stop();
         reader.close();
         for (Tree tree : trees)
             tree.close();

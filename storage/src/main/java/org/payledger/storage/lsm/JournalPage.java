@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class JournalPage {
     static final int RECORDS = 64;
 
-    private static final int HEADER_BYTES = Integer.BYTES;
+    static final int HEADER_BYTES = Integer.BYTES;
 
     private JournalPage() {}
 
@@ -25,26 +25,6 @@ final class JournalPage {
 
     static int indexOf(long position) {
         return (int) ((position - 1) % RECORDS);
-    }
-
-    static int maxBytes(byte[][] records) {
-        int bytes = HEADER_BYTES;
-        for (byte[] record : records)
-            bytes = Math.addExact(bytes, Bytes.MAX_VARINT_BYTES + record.length);
-        return bytes;
-    }
-
-    /** Returns the page's length. */
-    static int pack(byte[][] records, byte[] page) {
-        int at = HEADER_BYTES;
-        for (byte[] record : records)
-            at = Bytes.putVarint(page, at, record.length);
-        Bytes.putInt(page, 0, at);
-        for (byte[] record : records) {
-            System.arraycopy(record, 0, page, at, record.length);
-            at += record.length;
-        }
-        return at;
     }
 
     /** Reads one page's records. Reading them in order costs no search. */

@@ -3,21 +3,30 @@ package org.payledger.storage.lsm;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 
-/** The memory and the threads that a node's stores share. */
+/** The memory that a node's stores share. */
 public final class LsmStorage implements Storage {
-    final Workers workers = Workers.start();
     final ChunkPool chunks;
     final AtomicInteger openStores = new AtomicInteger();
-    private final long memoryBytes;
 
-    public LsmStorage(long memoryBytes) {
+    private final long memoryBytes;
+    private final RandomGenerator random;
+
+    public LsmStorage(long memoryBytes, RandomGenerator random) {
         if (memoryBytes <= 0) throw new IllegalArgumentException("a memory budget of " + memoryBytes + " bytes");
         this.memoryBytes = memoryBytes;
-        chunks = new ChunkPool(memoryBytes / 4);
+        this.random = random;
+        chunks = new ChunkPool(memoryBytes / 4, random.nextLong() | 1);
+    }
+
+    synchronized UUID newName() {
+        return new UUID(random.nextLong(), random.nextLong());
     }
 
     /** A quarter of a store's share. Frozen memtables may take two more, and those kept as caches the last. */
@@ -26,20 +35,20 @@ public final class LsmStorage implements Storage {
     }
 
     @Override
-    public DurableStore open(Path directory) {
-        return open(directory, () -> {});
-    }
-
-    LsmStore open(Path directory, Runnable afterChange) {
-        try {
-            return new LsmStore(this, directory, afterChange);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public DurableStore open(Path directory, Loop loop) {
+        return open(directory, Workers.of(loop));
     }
 
     @Override
-    public void close() {
-        workers.close();
+    public DurableStore open(Path directory) {
+        return open(directory, Workers.INLINE);
+    }
+
+    private LsmStore open(Path directory, Workers workers) {
+        try {
+            return new LsmStore(this, directory, workers);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -5,8 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
@@ -16,20 +19,22 @@ import org.payledger.storage.StoreView;
 /** A directory, and the {@link Forest} that now lives in it. */
 final class LsmStore implements DurableStore {
     private final LsmStorage storage;
+    private final Workers workers;
     private final Path home;
     private final StoreDirectory directory;
     private volatile Forest forest;
     private volatile long checkpointIndex;
     private boolean closed;
 
-    LsmStore(LsmStorage storage, Path home, Runnable afterChange) throws IOException {
+    LsmStore(LsmStorage storage, Path home, Workers workers) throws IOException {
         this.storage = storage;
+        this.workers = workers;
         this.home = home;
-        directory = new StoreDirectory(home, afterChange);
+        directory = new StoreDirectory(home, storage::newName);
         Manifest manifest = directory.recover();
         List<Run> runs = directory.openAll(manifest, home);
         storage.openStores.incrementAndGet();
-        forest = new Forest(storage, home, directory, manifest, runs);
+        forest = new Forest(storage, workers, home, directory, manifest, runs);
         checkpointIndex = manifest.logIndex();
         runs.forEach(Run::release);
     }
@@ -45,8 +50,13 @@ final class LsmStore implements DurableStore {
     }
 
     @Override
-    public void prefetch(Table table, List<byte[]> keys) {
-        forest.reader.prefetch(table, keys);
+    public boolean find(Table table, byte[] key, int keyLength, Slice value) {
+        return forest.reader.find(table, key, keyLength, value);
+    }
+
+    @Override
+    public boolean prefetch(Table table, Keys keys) {
+        return forest.reader.prefetch(table, keys);
     }
 
     @Override
@@ -61,17 +71,27 @@ final class LsmStore implements DurableStore {
 
     @Override
     public void put(Table table, byte[] key, byte[] value) {
-        forest.put(table.ordinal(), key, value, value.length);
+        put(table, key, key.length, value, 0, value.length);
+    }
+
+    @Override
+    public void put(Table table, byte[] key, int keyLength, byte[] value, int offset, int length) {
+        forest.put(table.ordinal(), key, keyLength, value, offset, length);
     }
 
     @Override
     public void delete(Table table, byte[] key) {
-        forest.put(table.ordinal(), key, Bytes.NONE, Row.DELETED);
+        forest.put(table.ordinal(), key, key.length, Bytes.NONE, 0, Row.DELETED);
     }
 
     @Override
     public long append(byte[] record) {
-        return forest.append(record);
+        return append(record, 0, record.length);
+    }
+
+    @Override
+    public long append(byte[] record, int offset, int length) {
+        return forest.append(record, offset, length);
     }
 
     @Override
@@ -101,14 +121,14 @@ final class LsmStore implements DurableStore {
     @Override
     public void restore(Path source) {
         forest.reader.requireOpen();
-        forest.drain();
         try {
             Manifest manifest = Manifest.ofCheckpoint(source);
             List<Run> runs = directory.openAll(manifest, source);
             try {
+                forest.stop();
                 directory.commit(manifest);
                 Forest old = forest;
-                forest = new Forest(storage, home, directory, manifest, runs);
+                forest = new Forest(storage, workers, home, directory, manifest, runs);
                 checkpointIndex = manifest.logIndex();
                 old.close();
             } finally {
@@ -121,12 +141,22 @@ final class LsmStore implements DurableStore {
 
     @Override
     public StoreView view() {
-        return forest.view();
+        return forest.view(BlockCache.NONE);
     }
 
     @Override
     public FileCheck checkFiles() {
         return new DirectoryCheck(directory);
+    }
+
+    @Override
+    public boolean hasRoom(Runnable wake) {
+        return forest.hasRoom(wake);
+    }
+
+    @Override
+    public void fetch(Consumer<StoreReader> reads, Runnable wake) {
+        forest.fetch(reads, wake);
     }
 
     @Override
@@ -139,18 +169,16 @@ final class LsmStore implements DurableStore {
         return forest.usage();
     }
 
-    /** Waits until no flush or merge is running or due. */
-    void settle() {
-        forest.drain();
-        while (!forest.settled())
-            LockSupport.parkNanos(1_000_000);
+    /** Whether no background work is running or due. */
+    boolean settled() {
+        return forest.settled();
     }
 
     @Override
     public void close() {
         if (closed) return;
         closed = true;
-        forest.drain();
+        forest.stop();
         directory.close();
         forest.close();
         storage.openStores.decrementAndGet();

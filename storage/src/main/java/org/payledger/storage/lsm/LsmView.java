@@ -1,8 +1,9 @@
 package org.payledger.storage.lsm;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
@@ -10,14 +11,13 @@ import org.payledger.storage.StoreView;
 /** Reads all of a store's trees. The store reads through one too, whose fields it keeps up to date. */
 final class LsmView implements StoreView {
     final TreeReader[] trees;
-    /** The records after the journal's last full page. */
-    final byte[][] journalTail;
+    final JournalTail journalTail;
     long lastPosition;
     private final Path home;
     private final JournalPage.Reader page = new JournalPage.Reader();
     private boolean closed;
 
-    LsmView(Path home, TreeReader[] trees, byte[][] journalTail, long lastPosition) {
+    LsmView(Path home, TreeReader[] trees, JournalTail journalTail, long lastPosition) {
         this.home = home;
         this.trees = trees;
         this.journalTail = journalTail;
@@ -32,14 +32,23 @@ final class LsmView implements StoreView {
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
         requireOpen();
-        Row row = trees[table.ordinal()].find(key);
+        Row row = trees[table.ordinal()].find(key, key.length);
         return row == null || row.deleted() ? null : row.copyValue();
     }
 
     @Override
-    public void prefetch(Table table, List<byte[]> keys) {
+    public boolean find(Table table, byte[] key, int keyLength, Slice value) {
         requireOpen();
-        trees[table.ordinal()].prefetch(keys);
+        Row row = trees[table.ordinal()].find(key, keyLength);
+        if (row == null || row.deleted()) return false;
+        value.set(row.value, row.valueOffset, row.valueLength);
+        return true;
+    }
+
+    @Override
+    public boolean prefetch(Table table, Keys keys) {
+        requireOpen();
+        return trees[table.ordinal()].prefetch(keys);
     }
 
     @Override
@@ -60,10 +69,10 @@ final class LsmView implements StoreView {
             throw new IllegalArgumentException("no position " + position + " in a journal of " + lastPosition);
         }
         int index = JournalPage.indexOf(position);
-        if (position > lastPosition - lastPosition % JournalPage.RECORDS) return journalTail[index];
+        if (position > lastPosition - lastPosition % JournalPage.RECORDS) return journalTail.record(index);
         if (!page.holds(position)) {
             page.close();
-            Row row = trees[Shape.JOURNAL].find(JournalPage.key(position));
+            Row row = trees[Shape.JOURNAL].find(JournalPage.key(position), Long.BYTES);
             if (row == null) throw new DamagedStore(home, "journal position " + position + " is missing");
             page.open(position, row);
         }

@@ -2,7 +2,6 @@ package org.payledger.storage.lsm;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -19,12 +18,11 @@ final class Memtable extends Counted {
 
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int INDEX_BYTES_PER_KEY = 40;
-    /** Callers choose their keys, and must not be able to choose their slots. */
-    private static final long SCRAMBLER = ThreadLocalRandom.current().nextLong() | 1;
 
     final Entries entries;
     final KeyOrder order;
     private final IndexPool indexes;
+    private final long scrambler;
     private final AtomicInteger pins = new AtomicInteger();
     /** Each holds 32 bits of the key's hash, whose highest bits choose its place, above its newest version's address. */
     private volatile long[] slots;
@@ -39,6 +37,7 @@ final class Memtable extends Counted {
         entries = new Entries(pool);
         order = new KeyOrder(entries);
         indexes = pool.indexes;
+        scrambler = pool.scrambler;
         IndexPool.Index index = indexes.take(2 * Integer.highestOneBit(Math.max(8, expectedKeys + expectedKeys / 2)));
         slots = index.slots();
         firstVersions = index.firstVersions();
@@ -58,20 +57,20 @@ final class Memtable extends Counted {
     }
 
     /** Writes a row, or a tombstone if the value's length is given as {@link Row#DELETED}. */
-    void put(byte[] key, byte[] value, int valueLength) {
-        if (key.length > Entries.MAX_KEY_BYTES) throw new IllegalArgumentException("a key of " + key.length + " bytes");
+    void put(byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
+        if (keyLength > Entries.MAX_KEY_BYTES) throw new IllegalArgumentException("a key of " + keyLength + " bytes");
         if (keys == firstVersions.length) grow();
         long[] table = slots;
-        int tag = tag(Bytes.hash(key, 0, key.length));
-        int place = place(table, tag, key, 0, key.length);
+        int tag = tag(Bytes.hash(key, 0, keyLength));
+        int place = place(table, tag, key, 0, keyLength);
         int previous = place < 0 ? Entries.NONE : (int) table[place];
         if (previous != Entries.NONE && (previous >= pinnedEnd || pins.get() == 0)
-                && entries.overwrite(previous, value, valueLength)) {
+                && entries.overwrite(previous, value, valueOffset, valueLength)) {
             return;
         }
-        int address = entries.append(previous, key, value, valueLength);
+        int address = entries.append(previous, key, keyLength, value, valueOffset, valueLength);
         if (previous == Entries.NONE) {
-            long prefix = Bytes.prefix(key, 0, key.length);
+            long prefix = Bytes.prefix(key, 0, keyLength);
             prefixes[keys] = prefix;
             firstVersions[keys++] = address;
             lowestPrefix = Math.min(lowestPrefix, prefix);
@@ -83,7 +82,7 @@ final class Memtable extends Counted {
     /** Points the row at the key's newest version below a mark's end, if it has one. */
     boolean find(Probe probe, int end, Row row) {
         if (probe.prefix < lowestPrefix || probe.prefix > highestPrefix) return false;
-        int address = newest(probe.hash, probe.key, 0, probe.key.length, end);
+        int address = newest(probe.hash, probe.key, 0, probe.length, end);
         if (address == Entries.NONE) return false;
         entries.point(row, address);
         return true;
@@ -93,9 +92,9 @@ final class Memtable extends Counted {
      * Loads the slots of some hashes, and the entries that they seem to lead to.
      *
      * @param prefetched scratch space, as long as the hashes
-     * @return how many hashes lead to none; these are moved to the front
+     * @return how many hashes lead to none; these are moved to the front, and so are their keys' prefixes
      */
-    int prefetch(long[] hashes, int count, long lowestKeyPrefix, int[] prefetched) {
+    int prefetch(long[] hashes, long[] keyPrefixes, int count, long lowestKeyPrefix, int[] prefetched) {
         if (lowestKeyPrefix > highestPrefix) return count;
         long[] table = slots;
         long sum = 0;
@@ -111,9 +110,12 @@ final class Memtable extends Counted {
                 at = (at + 1) & (table.length - 1);
                 slot = (long) SLOTS.getAcquire(table, at);
             }
-            if (slot == 0) hashes[missing++] = hashes[i];
-            else
+            if (slot == 0) {
+                keyPrefixes[missing] = keyPrefixes[i];
+                hashes[missing++] = hashes[i];
+            } else {
                 prefetched[i - missing] = (int) slot;
+            }
         }
         entries.prefetch(prefetched, 0, count - missing);
         return missing;
@@ -137,7 +139,7 @@ final class Memtable extends Counted {
             entries.point(row, versions[i]);
             hashes[replaced++] = Bytes.hash(row.key, row.keyOffset, row.keyLength);
         }
-        prefetch(hashes, replaced, Long.MIN_VALUE, prefetched);
+        prefetch(hashes, hashes, replaced, Long.MIN_VALUE, prefetched);
     }
 
     private int newest(long hash, byte[] key, int offset, int length, int end) {
@@ -159,8 +161,8 @@ final class Memtable extends Counted {
         }
     }
 
-    private static int tag(long hash) {
-        return (int) ((hash * SCRAMBLER) >>> Integer.SIZE);
+    private int tag(long hash) {
+        return (int) ((hash * scrambler) >>> Integer.SIZE);
     }
 
     private static int home(long[] table, int tag) {

@@ -1,14 +1,17 @@
 package org.payledger.storage.lsm;
 
-/** A key that is being looked for, with what each layer would otherwise work out again. */
+/** A key that is being looked for, with what each layer would otherwise work out again. It is reused. */
 final class Probe {
-    final byte[] key;
-    final long hash;
-    final long prefix;
+    byte[] key = Bytes.NONE;
+    int length;
+    long hash;
+    long prefix;
 
-    Probe(byte[] key) {
-        this.key = key;
-        hash = Bytes.hash(key, 0, key.length);
-        prefix = Bytes.prefix(key, 0, key.length);
+    Probe set(byte[] bytes, int keyLength) {
+        key = bytes;
+        length = keyLength;
+        hash = Bytes.hash(bytes, 0, keyLength);
+        prefix = Bytes.prefix(bytes, 0, keyLength);
+        return this;
     }
 }

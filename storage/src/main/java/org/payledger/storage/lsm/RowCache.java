@@ -44,14 +44,14 @@ final class RowCache {
             source.prefetch(mark.firstVersions(), from, from + count, hashes, addresses);
             for (int i = 0; i < count; i++) {
                 source.entries.point(row, mark.firstVersions()[from + i]);
-                probes.add(new Probe(row.copyKey()));
+                probes.add(new Probe().set(row.copyKey(), row.keyLength));
                 hashes[i] = probes.get(i).hash;
             }
-            rows.prefetch(hashes, count, Long.MIN_VALUE, addresses);
+            rows.prefetch(hashes, hashes, count, Long.MIN_VALUE, addresses);
             for (int i = 0; i < count; i++) {
                 source.point(row, mark.firstVersions()[from + i], mark.end());
                 if (!fromFlush && (row.deleted() || rows.find(probes.get(i), Memtable.LATEST, found))) continue;
-                rows.put(probes.get(i).key, row.deleted() ? Bytes.NONE : row.copyValue(), row.valueLength);
+                rows.put(probes.get(i).key, row.keyLength, row.value, row.valueOffset, row.valueLength);
             }
         }
     }

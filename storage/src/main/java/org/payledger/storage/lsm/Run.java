@@ -39,7 +39,7 @@ final class Run extends Counted {
     static void verify(Path path, RunInfo info) throws IOException {
         Run run = new Run(path, info, _ -> {});
         try {
-            BlockReader reader = new BlockReader(run);
+            BlockReader reader = new BlockReader(run, BlockCache.NONE);
             for (int block = 0; block < info.blocks(); block++)
                 reader.check(block);
         } finally {
@@ -65,14 +65,13 @@ final class Run extends Counted {
         return summary;
     }
 
-    boolean mayHold(Probe probe) {
-        return probe.prefix >= info.lowestPrefix() && probe.prefix <= info.highestPrefix()
-                && filter.mayHold(probe.hash);
+    boolean mayHold(long prefix, long hash) {
+        return prefix >= info.lowestPrefix() && prefix <= info.highestPrefix() && filter.mayHold(hash);
     }
 
-    Cursor cursor(byte[] from) {
-        RunCursor cursor = new RunCursor(this);
-        cursor.seek(from, Bytes.prefix(from, 0, from.length));
+    Cursor cursor(byte[] from, BlockCache.Access cache) {
+        RunCursor cursor = new RunCursor(this, cache);
+        cursor.seek(from, from.length, Bytes.prefix(from, 0, from.length));
         return cursor;
     }
 

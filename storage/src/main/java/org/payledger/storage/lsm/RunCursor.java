@@ -11,25 +11,25 @@ final class RunCursor extends Row implements Cursor {
     /** Whether {@link #seek} stopped at a row that {@link #next} has yet to give. */
     private boolean waiting;
 
-    RunCursor(Run run) {
-        blocks = new BlockReader(run);
+    RunCursor(Run run, BlockCache.Access cache) {
+        blocks = new BlockReader(run, cache);
     }
 
     /** Moves to the row of a key, if the run has one. */
     boolean find(Run run, Probe probe) {
         blocks.switchTo(run);
-        seek(probe.key, probe.prefix);
-        return waiting && compareKey(probe.key, 0, probe.key.length) == 0;
+        seek(probe.key, probe.length, probe.prefix);
+        return waiting && compareKey(probe.key, 0, probe.length) == 0;
     }
 
     /** Moves to just before the first row whose key is at least the given one. Reads only one block. */
-    void seek(byte[] from, long prefix) {
-        enter(blocks.run().index.blockOf(from, prefix));
+    void seek(byte[] from, int length, long prefix) {
+        enter(blocks.run().index.blockOf(from, length, prefix));
         waiting = false;
         while (!waiting && at < blocks.end) {
             decode();
             long own = prefix();
-            waiting = own > prefix || (own == prefix && compareKey(from, 0, from.length) >= 0);
+            waiting = own > prefix || (own == prefix && compareKey(from, 0, length) >= 0);
         }
     }
 

@@ -1,23 +1,30 @@
 package org.payledger.storage.lsm;
 
 import java.io.EOFException;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
 
 /**
- * Reads a file from any thread. It uses no channel, which one interrupted reader would close for all, and no mapping,
- * whose page faults would hold up the collector's safepoints. Readers that collide open a handle of their own.
+ * Reads a file from any thread. It uses no mapping, whose page faults would hold up the collector's safepoints. Readers
+ * that collide open a channel of their own, since one that is interrupted would close a shared channel for all.
  */
 final class RunFile {
+    /** The disk failed a read. */
+    static final class Unreadable extends UncheckedIOException {
+        Unreadable(Path path, IOException cause) {
+            super("cannot read " + path, cause);
+        }
+    }
+
     private final Path path;
-    private final AtomicReference<@Nullable RandomAccessFile> idle = new AtomicReference<>();
+    private final AtomicReference<@Nullable FileChannel> idle = new AtomicReference<>();
 
     RunFile(Path path) {
         this.path = path;
@@ -29,25 +36,31 @@ final class RunFile {
 
     void read(long offset, byte[] into, int length) {
         try {
-            RandomAccessFile handle = idle.getAndSet(null);
-            if (handle == null) handle = new RandomAccessFile(path.toFile(), "r");
+            FileChannel handle = idle.getAndSet(null);
+            if (handle == null) handle = FileChannel.open(path);
             try {
-                handle.seek(offset);
-                handle.readFully(into, 0, length);
+                readFully(handle, offset, into, length);
             } finally {
-                if (!idle.compareAndSet(null, handle)) handle.close();
+                if (!handle.isOpen() || !idle.compareAndSet(null, handle)) handle.close();
             }
         } catch (EOFException _) {
             throw damaged("the file is cut short");
+        } catch (NoSuchFileException _) {
+            throw damaged("the file is missing");
         } catch (IOException e) {
-            if (e instanceof FileNotFoundException && Files.notExists(path)) throw damaged("the file is missing");
-            throw new UncheckedIOException("cannot read " + path, e);
+            throw new Unreadable(path, e);
+        }
+    }
+
+    static void readFully(FileChannel file, long offset, byte[] into, int length) throws IOException {
+        for (ByteBuffer rest = ByteBuffer.wrap(into, 0, length); rest.hasRemaining();) {
+            if (file.read(rest, offset + rest.position()) < 0) throw new EOFException();
         }
     }
 
     /** Closes the handle that is kept between reads. A later read opens the path again. */
     void closeIdle() throws IOException {
-        RandomAccessFile handle = idle.getAndSet(null);
+        FileChannel handle = idle.getAndSet(null);
         if (handle != null) handle.close();
     }
 }

@@ -3,13 +3,15 @@ package org.payledger.storage.lsm;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.BufferedOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -32,9 +34,9 @@ final class RunWriter implements AutoCloseable {
 
     private final Shape shape;
     private final String name;
-    private final FileOutputStream file;
+    private final FileChannel file;
     private final OutputStream out;
-    private final Arena arena = Arena.ofConfined();
+    private final Arena arena = Arena.ofShared();
     private final MemorySegment filterBits;
     private final BloomFilter filter;
     private final BlockIndex.Builder index = new BlockIndex.Builder();
@@ -55,8 +57,8 @@ final class RunWriter implements AutoCloseable {
     RunWriter(Shape shape, Path path, long maxRows) throws IOException {
         this.shape = shape;
         name = path.getFileName().toString();
-        file = new FileOutputStream(path.toFile());
-        out = new BufferedOutputStream(file, BUFFER_BYTES);
+        file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        out = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
         filterBits = arena.allocate(shape.filterBytes(maxRows), BloomFilter.LINE_BYTES);
         filter = new BloomFilter(filterBits, shape.denseFilter());
         compressor = shape.compressed(maxRows) ? new ZstdCompressCtx().setLevel(1) : null;
@@ -97,7 +99,7 @@ final class RunWriter implements AutoCloseable {
             throw new IllegalStateException(info.file() + " cannot follow the rest of " + name);
         }
         if (rows == 0) lowestPrefix = info.lowestPrefix();
-        BlockReader reader = new BlockReader(run);
+        BlockReader reader = new BlockReader(run, BlockCache.NONE);
         Row first = new Row();
         for (int number = 0; number < info.blocks(); number++) {
             first.key = Bytes.ofPrefix(number == 0 ? info.lowestPrefix() : run.index.prefix(number));
@@ -149,7 +151,7 @@ final class RunWriter implements AutoCloseable {
         written += length + Integer.BYTES;
         index.endBlock(written);
         if (written - synced >= SYNC_BYTES) {
-            file.getFD().sync();
+            file.force(true);
             synced = written;
         }
     }
@@ -169,7 +171,7 @@ final class RunWriter implements AutoCloseable {
         }
         long indexBytes = index.writeTo(summary);
         out.flush();
-        file.getFD().sync();
+        file.force(true);
         return new RunInfo(shape.name(), name, rows, index.blocks(), compressor != null, written, filterBits.byteSize(),
                 shape.denseFilter(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
                 Bytes.prefix(lastKey, 0, lastKeyLength), newestMicros);

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -25,30 +25,25 @@ import org.slf4j.LoggerFactory;
  * is deleted at the next start. Thread-safe, given one commit at a time.
  */
 final class StoreDirectory {
-    /** Fills a new run. */
-    interface Filler {
-        @Nullable
-        RunInfo fill(RunWriter writer) throws IOException;
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
     private static final String MANIFEST = "manifest";
 
     private final Path home;
-    private final Runnable afterChange;
+    private final Supplier<UUID> names;
     private final Map<String, Run> open = new HashMap<>();
     private final Set<String> listed = new HashSet<>();
     private boolean closed;
 
-    /** Calls {@code afterChange} at each point where a crash would leave something new. */
-    StoreDirectory(Path home, Runnable afterChange) {
+    StoreDirectory(Path home, Supplier<UUID> names) {
         this.home = home;
-        this.afterChange = afterChange;
+        this.names = names;
     }
 
     /** Reads the manifest, or writes the first one. */
     synchronized Manifest recover() throws IOException {
         Disk.createDirectories(home);
+        // A killed process may have left a manifest that a power loss would still undo, after its runs are deleted.
+        Disk.sync(home);
         List<Path> runFiles = Disk.list(home).stream().filter(file -> file.toString().endsWith(RunInfo.SUFFIX))
                 .toList();
         if (runFiles.isEmpty() && Files.notExists(home.resolve(MANIFEST))) Manifest.EMPTY.write(home.resolve(MANIFEST));
@@ -90,37 +85,23 @@ final class StoreDirectory {
         if (Files.exists(own) && Files.exists(source) && Files.isSameFile(own, source)) return open(info);
         Run.verify(source, info);
         Disk.sync(source);
-        Files.move(Files.createLink(home.resolve(newName("link")), source), own, StandardCopyOption.ATOMIC_MOVE);
-        afterChange.run();
+        Files.move(Files.createLink(newRunFile("link"), source), own, StandardCopyOption.ATOMIC_MOVE);
         Run run = open(info);
         run.file.closeIdle();
         return run;
     }
 
-    /** Writes and opens a run, or returns null if it is given no rows. The caller releases it. */
-    @Nullable
-    Run create(Shape shape, long maxRows, Filler filler) throws IOException {
-        Path file = home.resolve(newName(shape.name().toLowerCase(Locale.ROOT)));
-        Run run = null;
-        try {
-            RunInfo info;
-            try (RunWriter writer = new RunWriter(shape, file, maxRows)) {
-                info = filler.fill(writer);
-            }
-            afterChange.run();
-            if (info == null) return null;
-            run = new Run(file, info, this::discard);
-            synchronized (this) {
-                open.put(info.file(), run);
-            }
-            return run;
-        } finally {
-            if (run == null) Files.deleteIfExists(file);
+    /** Opens a run that has just been written. The caller releases it. */
+    Run openNew(RunInfo info) throws IOException {
+        Run run = new Run(pathOf(info), info, this::discard);
+        synchronized (this) {
+            open.put(info.file(), run);
         }
+        return run;
     }
 
-    private static String newName(String kind) {
-        return kind + "-" + UUID.randomUUID() + RunInfo.SUFFIX;
+    Path newRunFile(String kind) {
+        return home.resolve(kind.toLowerCase(Locale.ROOT) + "-" + names.get() + RunInfo.SUFFIX);
     }
 
     /** Makes a checkpoint directory of runs that are in use. */
@@ -129,7 +110,7 @@ final class StoreDirectory {
         for (RunInfo run : manifest.runs())
             Files.createLink(target.resolve(run.file()), home.resolve(run.file()));
         Disk.sync(target);
-        manifest.write(target.resolve(UUID.randomUUID() + Manifest.SUFFIX));
+        manifest.write(target.resolve(names.get() + Manifest.SUFFIX));
     }
 
     /** Makes a manifest of runs that are in use the one at which the store opens. */
@@ -141,7 +122,6 @@ final class StoreDirectory {
         }
         Disk.sync(home);
         manifest.write(home.resolve(MANIFEST));
-        afterChange.run();
         synchronized (this) {
             List<String> before = List.copyOf(listed);
             listed.retainAll(files);
@@ -164,7 +144,6 @@ final class StoreDirectory {
     private void deleteIfUnwanted(String file) throws IOException {
         if (closed || listed.contains(file) || open.containsKey(file)) return;
         Files.deleteIfExists(home.resolve(file));
-        afterChange.run();
     }
 
     /** The runs that the manifest on disk lists, and those in use. */

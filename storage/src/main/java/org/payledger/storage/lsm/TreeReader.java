@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.StoreReader.RowVisitor;
 
 /** Reads an active memtable and the layers under it, for one thread at a time. It owns one use of each. */
@@ -10,26 +11,30 @@ final class TreeReader {
     private final Memtable active;
     private final Memtable.@Nullable Mark pinned;
     private final Layers layers;
+    private final BlockCache.Access blocks;
+    private final Probe probe = new Probe();
+    private final long[] prefixes = new long[Prefetch.ROWS];
     private final Row row = new Row();
     private final long[] hashes = new long[Prefetch.ROWS];
     private final int[] addresses = new int[Prefetch.ROWS];
     private @Nullable RunCursor cursor;
 
-    private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Layers layers) {
+    private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Layers layers, BlockCache.Access blocks) {
+        this.blocks = blocks;
         this.active = active;
         this.pinned = pinned;
         this.layers = layers;
     }
 
     /** For the writer's thread: it sees later writes to the memtable. */
-    static TreeReader following(Memtable active, Tree tree) {
+    static TreeReader following(Memtable active, Tree tree, BlockCache.Access blocks) {
         active.retain();
-        return new TreeReader(active, null, tree.acquire());
+        return new TreeReader(active, null, tree.acquire(), blocks);
     }
 
     /** For any thread: it sees no later writes. */
-    static TreeReader pinned(Memtable active, Tree tree) {
-        return new TreeReader(active, active.pin(), tree.acquire());
+    static TreeReader pinned(Memtable active, Tree tree, BlockCache.Access blocks) {
+        return new TreeReader(active, active.pin(), tree.acquire(), blocks);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -39,8 +44,8 @@ final class TreeReader {
 
     /** The key's row or tombstone, valid until the next call. */
     @Nullable
-    Row find(byte[] key) {
-        Probe probe = new Probe(key);
+    Row find(byte[] key, int length) {
+        probe.set(key, length);
         if (active.find(probe, pinned == null ? Memtable.LATEST : pinned.end(), row)) return row;
         for (int i = 0; i < layers.frozen.size(); i++) {
             if (layers.frozen.get(i).find(probe, Memtable.LATEST, row)) return row;
@@ -48,30 +53,44 @@ final class TreeReader {
         if (layers.cache != null && layers.cache.find(probe, Memtable.LATEST, row)) return row;
         for (int i = 0; i < layers.runs.length && probe.prefix <= layers.ceilings[i]; i++) {
             Run run = layers.runs[i];
-            if (!run.mayHold(probe)) continue;
-            if (cursor == null) cursor = new RunCursor(run);
+            if (!run.mayHold(probe.prefix, probe.hash)) continue;
+            if (cursor == null) cursor = new RunCursor(run, blocks);
             if (cursor.find(run, probe)) return cursor;
         }
         return null;
     }
 
-    /** Loads into the processor's cache what {@link #find} will need of memtables and filters, for the first keys. */
-    void prefetch(List<byte[]> keys) {
-        int count = Math.min(keys.size(), hashes.length);
+    /**
+     * Loads into the processor's cache what {@link #find} will need of memtables and filters, and returns whether it
+     * will need no run.
+     */
+    boolean prefetch(Keys keys) {
+        boolean inMemory = true;
+        for (int from = 0; from < keys.count(); from += Prefetch.ROWS)
+            inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from));
+        return inMemory;
+    }
+
+    private boolean prefetch(Keys keys, int from, int all) {
         long lowest = Long.MAX_VALUE;
-        for (int i = 0; i < count; i++) {
-            byte[] key = keys.get(i);
-            hashes[i] = Bytes.hash(key, 0, key.length);
-            lowest = Math.min(lowest, Bytes.prefix(key, 0, key.length));
+        for (int i = 0; i < all; i++) {
+            hashes[i] = Bytes.hash(keys.bytes(), keys.offset(from + i), keys.length(from + i));
+            prefixes[i] = Bytes.prefix(keys.bytes(), keys.offset(from + i), keys.length(from + i));
+            lowest = Math.min(lowest, prefixes[i]);
         }
         // A key beyond the active memtable's range is about to be written there.
-        count = active.prefetch(hashes, count, Long.MIN_VALUE, addresses);
+        int count = active.prefetch(hashes, prefixes, all, Long.MIN_VALUE, addresses);
         for (int i = 0; i < layers.frozen.size(); i++)
-            count = layers.frozen.get(i).prefetch(hashes, count, lowest, addresses);
-        if (layers.cache != null) count = layers.cache.prefetch(hashes, count, lowest, addresses);
+            count = layers.frozen.get(i).prefetch(hashes, prefixes, count, lowest, addresses);
+        if (layers.cache != null) count = layers.cache.prefetch(hashes, prefixes, count, lowest, addresses);
         for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++) {
-            layers.runs[i].filter.prefetch(hashes, count);
+            Run run = layers.runs[i];
+            run.filter.prefetch(hashes, count);
+            for (int key = 0; key < count; key++) {
+                if (run.mayHold(prefixes[key], hashes[key])) return false;
+            }
         }
+        return true;
     }
 
     void scan(byte[] from, RowVisitor visitor) {
@@ -81,7 +100,7 @@ final class TreeReader {
             sources.add(new MemtableCursor(frozen, frozen.mark(), from, false));
         long prefix = Bytes.prefix(from, 0, from.length);
         for (Run run : layers.runs) {
-            if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from));
+            if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from, blocks));
         }
         Cursor rows = new MergingCursor(sources);
         for (Row next = rows.next(); next != null; next = rows.next()) {

@@ -1,33 +1,69 @@
 package org.payledger.storage.lsm;
 
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.payledger.runtime.Loop;
 
-/**
- * A node's background threads. A store queues at most one flush, and a tree a few merges, so those pools need no bound;
- * with one, a long merge would hold up the short ones.
- */
-record Workers(ExecutorService flusher, ExecutorService merger, ExecutorService cleaner) implements AutoCloseable {
-    static Workers start() {
-        // A view may outlive the engine, and then cleans up after itself.
-        ExecutorService cleaner = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
-                threads("store-clean-"), (task, _) -> task.run());
-        return new Workers(Executors.newCachedThreadPool(threads("store-flush-")),
-                Executors.newCachedThreadPool(threads("store-merge-")), cleaner);
+/** Where a store's slow work runs. The store has no threads or clocks of its own. Any thread may call these. */
+interface Workers {
+    /** What a step returns when no more follow. */
+    long DONE = -1;
+
+    /** Does everything at once in the caller's thread, and never rests. */
+    Workers INLINE = new Workers() {
+        @Override
+        public void repeat(LongSupplier step) {
+            for (long rest = 0; rest != DONE;)
+                rest = step.getAsLong();
+        }
+
+        @Override
+        public void urgently(Runnable work, Runnable then) {
+            work.run();
+            then.run();
+        }
+
+        @Override
+        public void onOwner(Runnable task) {
+            task.run();
+        }
+    };
+
+    static Workers of(Loop loop) {
+        return new Workers() {
+            @Override
+            public void repeat(LongSupplier step) {
+                var _ = loop.offload(Loop.Workers.BACKGROUND, step::getAsLong).thenAccept(rest -> {
+                    if (rest == 0) repeat(step);
+                    else if (rest != DONE) loop.schedule(rest, () -> repeat(step));
+                });
+            }
+
+            @Override
+            public void urgently(Runnable work, Runnable then) {
+                var _ = loop.offload(Loop.Workers.URGENT, Executors.callable(work)).whenComplete((_, _) -> then.run());
+            }
+
+            @Override
+            public void onOwner(Runnable task) {
+                loop.execute(task);
+            }
+        };
     }
 
-    private static ThreadFactory threads(String prefix) {
-        return Thread.ofPlatform().name(prefix, 0).daemon().factory();
-    }
+    /** Runs a step at low priority, again and again. It returns the nanoseconds to rest before the next, or {@link #DONE}. */
+    void repeat(LongSupplier step);
 
-    @Override
-    public void close() {
-        flusher.close();
-        merger.close();
-        cleaner.close();
+    /** Runs work that the owner waits for, and then a task on the owner's thread. */
+    void urgently(Runnable work, Runnable then);
+
+    /** Runs a task on the thread that owns the store. */
+    void onOwner(Runnable task);
+
+    default void once(Runnable work) {
+        repeat(() -> {
+            work.run();
+            return DONE;
+        });
     }
 }

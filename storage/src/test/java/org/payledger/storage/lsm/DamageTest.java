@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +20,7 @@ import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.Model;
+import org.payledger.storage.Storage;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
@@ -29,7 +29,7 @@ class DamageTest {
     @TempDir
     Path root;
 
-    private final LsmStorage storage = new LsmStorage(64 << 20);
+    private final Storage storage = Storage.create(64 << 20);
     private final Random random = new Random(3);
     private final Model model = new Model();
 
@@ -39,11 +39,6 @@ class DamageTest {
             model.exercise(store, random, 1_200);
             store.checkpoint(1, root.resolve("checkpoint")).join();
         }
-    }
-
-    @AfterEach
-    void stop() {
-        storage.close();
     }
 
     private Path home() {
@@ -65,11 +60,10 @@ class DamageTest {
     void aCheckOfAnOpenStoreReadsEveryByteFromItsFiles() throws IOException {
         try (DurableStore store = storage.open(home())) {
             model.assertHeldBy(store);
-            ((LsmStore) store).settle();
             ThrowingCallable check = () -> {
                 FileCheck files = store.checkFiles();
                 for (boolean done = false; !done;)
-                    done = files.advance(System.nanoTime());
+                    done = files.advance(() -> true);
             };
             for (Path file : Disk.list(home())) {
                 byte[] intact = Files.readAllBytes(file);
@@ -146,12 +140,11 @@ class DamageTest {
     @Test
     void damageThatAMergeFindsStopsTheStore() throws IOException {
         flipFirstBlock("accounts");
-        try (LsmStore store = storage.open(home(), () -> {})) {
+        try (DurableStore store = storage.open(home())) {
             for (int i = 0; i < 3; i++) {
                 store.put(Table.ACCOUNTS, new byte[]{(byte) i}, new byte[1]);
                 store.export(root.resolve("export" + i)).exceptionally(_ -> null).join();
             }
-            store.settle();
             assertThatThrownBy(() -> store.advance(2, 0, Long.MAX_VALUE)).isInstanceOf(DamagedStore.class);
             assertThatThrownBy(() -> store.checkpoint(2, root.resolve("later")).join())
                     .hasCauseInstanceOf(DamagedStore.class);
@@ -160,7 +153,7 @@ class DamageTest {
 
     @Test
     void aFailedFlushStopsTheStoreButAFailedExportDoesNot() throws IOException {
-        try (LsmStore store = storage.open(home(), () -> {})) {
+        try (DurableStore store = storage.open(home())) {
             assertThatThrownBy(() -> store.export(home().resolve("manifest/below")).join())
                     .hasCauseInstanceOf(UncheckedIOException.class);
             store.advance(2, 0, Long.MAX_VALUE);
@@ -190,7 +183,7 @@ class DamageTest {
                 Bytes.putInt(fuzzed, end, RunInfo.blockChecksum(info.file(), 0, fuzzed, 0, end));
                 Files.write(file, fuzzed);
                 try {
-                    Cursor rows = run.cursor(Bytes.NONE);
+                    Cursor rows = run.cursor(Bytes.NONE, BlockCache.NONE);
                     for (Row row = rows.next(); row != null; row = rows.next()) {
                         if (!row.deleted())
                             assertThat(row.valueOffset + row.valueLength).isBetween(0, row.value.length);

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
@@ -21,8 +19,7 @@ class ExpiryTest {
     private static final long START = 500_000 * HOUR;
     private static final int HORIZON_HOURS = 32 * 24;
 
-    @TempDir
-    Path root;
+    private final SimulatedStore node = new SimulatedStore(1, 1 << 20);
 
     private static byte[] key(int hour) {
         return ByteBuffer.allocate(Integer.BYTES).putInt(hour * 0x9E3779B1).array();
@@ -39,14 +36,14 @@ class ExpiryTest {
     @Test
     void rowsOutliveTheirRetentionByAtMostABucketAndTheirFilesGo() throws IOException {
         int lastHour = 45 * 24;
-        try (LsmStorage storage = new LsmStorage(1 << 20); LsmStore store = storage.open(root.resolve("a"), () -> {})) {
+        try (LsmStore store = node.open("a")) {
             store.put(Table.ACCOUNTS, key(0), key(0));
             for (int hour = 0; hour <= lastHour; hour += 6) {
                 advanceTo(store, hour);
                 store.put(Table.CLAIMS, key(hour), key(hour));
-                store.checkpoint(hour, root.resolve("at" + hour)).join();
+                node.await(store.checkpoint(hour, node.path("at" + hour)));
             }
-            store.settle();
+            node.settle(store);
             advanceTo(store, lastHour);
             for (int hour = 0; hour <= lastHour; hour += 6) {
                 if (hour >= lastHour - HORIZON_HOURS) assertThat(holds(store, hour)).as("hour %d", hour).isTrue();
@@ -54,41 +51,39 @@ class ExpiryTest {
                     assertThat(holds(store, hour)).as("hour %d", hour).isFalse();
             }
             assertThat(store.get(Table.ACCOUNTS, key(0))).isEqualTo(key(0));
-            store.checkpoint(lastHour + 1, root.resolve("last")).join();
+            node.await(store.checkpoint(lastHour + 1, node.path("last")));
         }
-        assertThat(Disk.list(root.resolve("last"))).as("a run for each four days, a few young ones, and two others")
+        assertThat(Disk.list(node.path("last"))).as("a run for each four days, a few young ones, and two others")
                 .hasSizeBetween(10, 17);
     }
 
     @Test
     void aCheckpointAndAViewKeepWhatHadNotExpiredWhenTheyBegan() {
-        try (LsmStorage storage = new LsmStorage(1 << 20)) {
-            try (LsmStore store = storage.open(root.resolve("a"), () -> {})) {
-                advanceTo(store, 0);
-                store.put(Table.CLAIMS, key(0), key(0));
-                CompletableFuture<Void> done = store.checkpoint(1, root.resolve("checkpoint"));
-                try (StoreView view = store.view()) {
-                    advanceTo(store, 2 * HORIZON_HOURS);
-                    done.join();
-                    store.settle();
-                    advanceTo(store, 2 * HORIZON_HOURS);
-                    assertThat(holds(store, 0)).isFalse();
-                    assertThat(holds(view, 0)).isTrue();
-                }
+        try (LsmStore store = node.open("a")) {
+            advanceTo(store, 0);
+            store.put(Table.CLAIMS, key(0), key(0));
+            CompletableFuture<Void> done = store.checkpoint(1, node.path("checkpoint"));
+            try (StoreView view = store.view()) {
+                advanceTo(store, 2 * HORIZON_HOURS);
+                node.await(done);
+                node.settle(store);
+                advanceTo(store, 2 * HORIZON_HOURS);
+                assertThat(holds(store, 0)).isFalse();
+                assertThat(holds(view, 0)).isTrue();
             }
-            try (DurableStore store = storage.open(root.resolve("a"))) {
-                assertThat(holds(store, 0)).isTrue();
-            }
+        }
+        try (DurableStore store = node.open("a")) {
+            assertThat(holds(store, 0)).isTrue();
         }
     }
 
     @Test
     void nothingExpiresWhenKeysAreKeptForEver() {
-        try (LsmStorage storage = new LsmStorage(1 << 20); LsmStore store = storage.open(root.resolve("a"), () -> {})) {
+        try (LsmStore store = node.open("a")) {
             store.put(Table.CLAIMS, key(0), key(0));
-            store.checkpoint(1, root.resolve("checkpoint")).join();
+            node.await(store.checkpoint(1, node.path("checkpoint")));
             store.advance(100 * START, 0, Long.MAX_VALUE);
-            store.settle();
+            node.settle(store);
             store.advance(100 * START, 0, Long.MAX_VALUE);
             assertThat(holds(store, 0)).isTrue();
         }

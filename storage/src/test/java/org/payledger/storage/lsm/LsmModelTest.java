@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,116 +28,113 @@ class LsmModelTest {
 
     @Property
     void matchesTheModel(@ForAll @Size(min = 8, max = 24) List<Action> actions, @ForAll long seed,
-            @ForAll @IntRange(min = 17, max = 22) int memoryBits) throws IOException {
-        Path root = Files.createTempDirectory("store");
+            @ForAll @IntRange(min = 17, max = 22) int memoryBits) {
         Random random = new Random(seed);
         List<Saved> checkpoints = new ArrayList<>();
         List<CompletableFuture<Void>> background = new ArrayList<>();
         List<Runnable> closers = new ArrayList<>();
         Saved durable = new Saved(0, new Model());
         Model model = new Model();
-        try (LsmStorage storage = new LsmStorage(1L << memoryBits)) {
-            LsmStore store = storage.open(root.resolve("store"), () -> {});
-            for (Action action : actions) {
-                switch (action) {
-                    case WRITE_FEW -> model.exercise(store, random, 40);
-                    case WRITE_MANY -> model.exercise(store, random, 1_500);
-                    case VIEW -> {
-                        Model seen = model.copy();
-                        StoreView view = store.view();
-                        background.add(CompletableFuture.runAsync(() -> seen.assertHeldBy(view)));
-                        closers.add(view::close);
-                    }
-                    case CHECKPOINT -> {
-                        durable = new Saved(checkpoints.size() + 1L, model.copy());
-                        checkpoints.add(durable);
-                        background.add(store.checkpoint(durable.index(), root.resolve("at" + durable.index())));
-                    }
-                    case RESTART -> {
-                        closeViews(background, closers);
-                        store.close();
-                        store = storage.open(root.resolve("store"), () -> {});
-                        assertThat(store.checkpointIndex()).isEqualTo(durable.index());
-                        model = durable.model().copy();
-                    }
-                    case RESTORE -> {
-                        if (checkpoints.isEmpty()) continue;
-                        durable = checkpoints.get(random.nextInt(checkpoints.size()));
-                        store.restore(root.resolve("at" + durable.index()));
-                        model = durable.model().copy();
-                    }
+        SimulatedStore node = new SimulatedStore(seed, 1L << memoryBits);
+        LsmStore store = node.open("store");
+        for (Action action : actions) {
+            node.runFor(random.nextInt(100));
+            switch (action) {
+                case WRITE_FEW -> model.exercise(store, random, 40);
+                case WRITE_MANY -> model.exercise(store, random, 1_500);
+                case VIEW -> {
+                    Model seen = model.copy();
+                    StoreView view = store.view();
+                    closers.add(() -> seen.assertHeldBy(view));
+                    closers.add(view::close);
+                }
+                case CHECKPOINT -> {
+                    durable = new Saved(checkpoints.size() + 1L, model.copy());
+                    checkpoints.add(durable);
+                    background.add(store.checkpoint(durable.index(), node.path("at" + durable.index())));
+                }
+                case RESTART -> {
+                    closeViews(node, background, closers);
+                    store.close();
+                    store = node.open("store");
+                    assertThat(store.checkpointIndex()).isEqualTo(durable.index());
+                    model = durable.model().copy();
+                }
+                case RESTORE -> {
+                    if (checkpoints.isEmpty()) continue;
+                    background.forEach(node::await);
+                    durable = checkpoints.get(random.nextInt(checkpoints.size()));
+                    store.restore(node.path("at" + durable.index()));
+                    model = durable.model().copy();
                 }
             }
-            model.assertHeldBy(store);
-            closeViews(background, closers);
-            store.settle();
-            store.advance(1, 0, Long.MAX_VALUE);
-            model.assertHeldBy(store);
-            store.close();
         }
-        Disk.deleteTree(root);
+        model.assertHeldBy(store);
+        closeViews(node, background, closers);
+        node.settle(store);
+        store.advance(1, 0, Long.MAX_VALUE);
+        model.assertHeldBy(store);
+        store.close();
     }
 
     @Example
     void theJournalIsWholeAfterItsRunsAreJoined() throws IOException {
-        Path root = Files.createTempDirectory("store");
         Random random = new Random(1);
         List<byte[]> records = new ArrayList<>();
-        try (LsmStorage storage = new LsmStorage(1 << 22);
-                LsmStore store = storage.open(root.resolve("store"), () -> {})) {
+        SimulatedStore node = new SimulatedStore(1, 1 << 22);
+        try (LsmStore store = node.open("store")) {
             for (int flush = 0; flush < 34; flush++) {
                 for (int i = random.nextInt(64, 1_200); i > 0; i--) {
                     records.add(new byte[random.nextInt(150)]);
                     random.nextBytes(records.getLast());
                     store.append(records.getLast());
                 }
-                store.export(root.resolve("at" + flush)).join();
+                node.await(store.export(node.path("at" + flush)));
             }
-            store.settle();
-            store.export(root.resolve("last")).join();
-            assertThat(Disk.list(root.resolve("last"))).hasSizeLessThan(20);
-            store.restore(root.resolve("last"));
+            node.settle(store);
+            node.await(store.export(node.path("last")));
+            assertThat(Disk.list(node.path("last"))).hasSizeLessThan(20);
+            store.restore(node.path("last"));
             for (int i = 0; i < records.size(); i++) {
                 int any = random.nextInt(records.size());
                 assertThat(store.read(i + 1L)).isEqualTo(records.get(i));
                 assertThat(store.read(any + 1L)).isEqualTo(records.get(any));
             }
         }
-        Disk.deleteTree(root);
     }
 
     /** The first merge is long enough to rest, so the deletions are merged beside it and must keep their tombstones. */
     @Example
-    void rowsDeletedDuringALongMergeStayDeleted() throws IOException {
-        Path root = Files.createTempDirectory("store");
-        int rows = 120_000;
-        try (LsmStorage storage = new LsmStorage(1 << 26);
-                LsmStore store = storage.open(root.resolve("store"), () -> {})) {
+    void rowsDeletedDuringALongMergeStayDeleted() {
+        int rows = 600_000;
+        SimulatedStore node = new SimulatedStore(1, 1 << 26);
+        try (LsmStore store = node.open("store")) {
             for (int row = 0; row < rows; row++) {
                 store.put(Table.ACCOUNTS, key(row), key(row));
-                if ((row + 1) % (rows / 3) == 0) store.export(root.resolve("put" + row)).join();
+                if ((row + 1) % (rows / 3) == 0) node.await(store.export(node.path("put" + row)));
             }
             for (int row = 0; row < 12; row++) {
                 store.delete(Table.ACCOUNTS, key(row * 9_000));
-                store.export(root.resolve("deleted" + row)).join();
+                node.await(store.export(node.path("deleted" + row)));
             }
-            store.settle();
-            store.export(root.resolve("last")).join();
-            store.restore(root.resolve("last"));
+            node.settle(store);
+            node.await(store.export(node.path("last")));
+            store.restore(node.path("last"));
             for (int row = 0; row < rows; row += 1_000) {
                 assertThat(store.get(Table.ACCOUNTS, key(row)))
                         .isEqualTo(row % 9_000 == 0 && row < 12 * 9_000 ? null : key(row));
             }
         }
-        Disk.deleteTree(root);
     }
 
     private static byte[] key(int row) {
         return ByteBuffer.allocate(Integer.BYTES).putInt(row).array();
     }
 
-    private static void closeViews(List<CompletableFuture<Void>> background, List<Runnable> closers) {
-        background.forEach(CompletableFuture::join);
+    private static void closeViews(SimulatedStore node, List<CompletableFuture<Void>> background,
+            List<Runnable> closers) {
+        background.forEach(node::await);
         closers.forEach(Runnable::run);
+        closers.clear();
     }
 }

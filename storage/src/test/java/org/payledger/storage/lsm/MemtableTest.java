@@ -17,7 +17,7 @@ class MemtableTest {
     void scansOfAnyLengthSeeTheRowsOfTheirMark(@ForAll long seed, @ForAll @IntRange(max = 9) int sharedBytes,
             @ForAll @IntRange(min = 2, max = 256) int byteValues) {
         Random random = new Random(seed);
-        Memtable memtable = new Memtable(new ChunkPool(0), 0);
+        Memtable memtable = new Memtable(new ChunkPool(0, 0x9E3779B97F4A7C15L), 0);
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
         Memtable.Mark mark = memtable.pin();
         NavigableMap<byte[], byte[]> marked = new TreeMap<>(rows);
@@ -25,7 +25,7 @@ class MemtableTest {
             for (int i = random.nextInt(3_000); i > 0; i--) {
                 byte[] key = key(random, sharedBytes, byteValues);
                 byte[] value = key(random, 0, 256);
-                memtable.put(key, value, value.length);
+                memtable.put(key, key.length, value, 0, value.length);
                 rows.put(key, value);
             }
             for (int limit : new int[]{1, 50, 300, 1 << random.nextInt(14)}) {

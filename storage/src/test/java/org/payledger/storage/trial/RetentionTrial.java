@@ -35,8 +35,7 @@ public final class RetentionTrial {
     public static void main(String[] arguments) throws IOException {
         Path root = Path.of(arguments[0]);
         long memory = Runtime.getRuntime().maxMemory() / 3;
-        try (Storage storage = Storage.create(memory);
-                DurableStore store = storage.open(root.resolve("store"))) {
+        try (DurableStore store = Storage.create(memory).open(root.resolve("store"))) {
             RetentionTrial trial = new RetentionTrial(store, root, Integer.parseInt(arguments[1]));
             System.out.printf("open %d ms after the process began%n", ManagementFactory.getRuntimeMXBean().getUptime());
             for (String step : Arrays.asList(arguments).subList(2, arguments.length))

@@ -104,8 +104,8 @@ class VerifyTest {
             throws IOException {
         Path directory = node.consensus().resolve("group-0").resolve("checkpoints");
         Path work = scratch.resolve(node.root().getFileName());
-        try (Storage storage = Storage.create(32 << 20);
-                DurableStore honest = storage.open(work.resolve("honest"));
+        Storage storage = Storage.create(32 << 20);
+        try (DurableStore honest = storage.open(work.resolve("honest"));
                 DurableStore forged = storage.open(work.resolve("forged"))) {
             Checkpoints checkpoints = new Checkpoints(directory);
             Manifest manifest = checkpoints.latest(_ -> Manifest.NONE);

@@ -1,0 +1,56 @@
+package org.payledger.storage.lsm;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Writes out a tree's oldest frozen memtable. */
+final class Flush implements Job {
+    private static final int ROWS_PER_STEP = 1 << 17;
+
+    private final Tree tree;
+    private final Memtable memtable;
+    private final long newestMicros;
+    private final LsmStorage storage;
+    private final Runnable whenFlushed;
+    private final Cursor rows;
+    private @Nullable RunDraft draft;
+    private boolean oldest;
+
+    Flush(Tree tree, Memtable memtable, long newestMicros, LsmStorage storage, Runnable whenFlushed) {
+        this.tree = tree;
+        this.memtable = memtable;
+        this.newestMicros = newestMicros;
+        this.storage = storage;
+        this.whenFlushed = whenFlushed;
+        rows = new MemtableCursor(memtable, memtable.mark(), Bytes.NONE, true);
+    }
+
+    @Override
+    public long step() throws IOException {
+        if (draft == null) {
+            oldest = tree.peek().runs.length == 0;
+            draft = new RunDraft(tree.directory, tree.shape, memtable.keys());
+        }
+        if (draft.copy(rows, ROWS_PER_STEP, oldest)) return 0;
+        Run run = draft.finish(newestMicros);
+        Memtable cache = tree.shape.cachesFlushed() ? nextCache() : null;
+        tree.flushed(run, cache);
+        if (run != null) run.release();
+        if (cache != null) cache.release();
+        whenFlushed.run();
+        return Workers.DONE;
+    }
+
+    /** Only flushes and expiry drop a cache, and they come one at a time, so the old one is still alive. */
+    private Memtable nextCache() {
+        Layers before = tree.peek();
+        long tableRows = before.infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
+        Memtable old = tree.shape.use() == Shape.Use.REWRITTEN ? before.cache : null;
+        return RowCache.after(memtable, old, tableRows, storage.chunks, storage.maxActiveBytes());
+    }
+
+    @Override
+    public void end(@Nullable RuntimeException failure) {
+        if (draft != null) draft.close();
+    }
+}

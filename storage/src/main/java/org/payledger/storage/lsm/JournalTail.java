@@ -1,0 +1,52 @@
+package org.payledger.storage.lsm;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The records after the journal's last full {@linkplain JournalPage page}, end to end. */
+final class JournalTail {
+    private final int[] starts = new int[JournalPage.RECORDS + 1];
+    private byte[] bytes = Bytes.NONE;
+    private int count;
+
+    JournalTail(List<byte[]> records) {
+        for (byte[] record : records)
+            add(record, 0, record.length);
+    }
+
+    boolean isFull() {
+        return count == JournalPage.RECORDS;
+    }
+
+    void add(byte[] record, int offset, int length) {
+        int at = starts[count];
+        bytes = Bytes.atLeast(bytes, Math.addExact(at, length));
+        System.arraycopy(record, offset, bytes, at, length);
+        starts[++count] = at + length;
+    }
+
+    byte[] record(int index) {
+        return Arrays.copyOfRange(bytes, starts[index], starts[index + 1]);
+    }
+
+    List<byte[]> records() {
+        return IntStream.range(0, count).mapToObj(this::record).toList();
+    }
+
+    int maxPageBytes() {
+        return JournalPage.HEADER_BYTES + count * Bytes.MAX_VARINT_BYTES + starts[count];
+    }
+
+    /** Moves the records into a page, and returns its length. */
+    int drainTo(byte[] page) {
+        int at = JournalPage.HEADER_BYTES;
+        for (int i = 0; i < count; i++)
+            at = Bytes.putVarint(page, at, starts[i + 1] - starts[i]);
+        Bytes.putInt(page, 0, at);
+        int length = starts[count];
+        System.arraycopy(bytes, 0, page, at, length);
+        count = 0;
+        return at + length;
+    }
+}

@@ -1,0 +1,86 @@
+package org.payledger.storage.lsm;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces neighbouring runs by one. It rests for most of the time, so that a long one leaves the disk and the
+ * processor's caches to payments, unless new rows arrive so fast that it would fall behind them.
+ */
+final class Merge implements Job {
+    private static final Logger LOG = LoggerFactory.getLogger(Merge.class);
+    private static final int ROWS_PER_STEP = 1 << 15;
+    private static final long REST_NANOS = 40_000_000;
+    /** Its inputs cost each look-up a filter until it ends, so under heavy writes it must end soon. */
+    private static final int ROWS_PER_ARRIVAL = 8;
+
+    /** Newest first. */
+    final List<Run> inputs;
+
+    private final Tree tree;
+    private final boolean oldest;
+    private final long rows;
+    private final long arrivedBefore;
+    private @Nullable RunDraft draft;
+    private @Nullable Cursor merged;
+    private long rowsDone;
+    private int runsDone;
+
+    /** @param oldest whether the inputs include the tree's oldest run */
+    Merge(Tree tree, List<Run> inputs, boolean oldest) {
+        this.tree = tree;
+        this.inputs = inputs;
+        this.oldest = oldest;
+        rows = inputs.stream().mapToLong(run -> run.info.rows()).sum();
+        arrivedBefore = tree.flushedRows();
+        inputs.forEach(Run::retain);
+    }
+
+    @Override
+    public long rank() {
+        return rows - rowsDone;
+    }
+
+    @Override
+    public long step() throws IOException {
+        if (draft == null) draft = new RunDraft(tree.directory, tree.shape, rows);
+        if (tree.shape.use() == Shape.Use.LOG ? joinNext(draft) : mergeSome(draft))
+            return rowsDone > ROWS_PER_ARRIVAL * (tree.flushedRows() - arrivedBefore) ? REST_NANOS : 0;
+        Run output = draft.finish(inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow());
+        tree.replace(inputs, output);
+        if (output != null) output.release();
+        return Workers.DONE;
+    }
+
+    private boolean joinNext(RunDraft into) throws IOException {
+        into.writer.append(inputs.reversed().get(runsDone++));
+        return runsDone < inputs.size();
+    }
+
+    private boolean mergeSome(RunDraft into) throws IOException {
+        if (merged == null)
+            merged = new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
+        rowsDone += ROWS_PER_STEP;
+        return into.copy(merged, ROWS_PER_STEP, oldest);
+    }
+
+    /** A merge needs room for its whole output, so it is the first to meet a full disk. Nothing is lost. */
+    @Override
+    public boolean isFatal(RuntimeException failure) {
+        if (!(failure instanceof UncheckedIOException) || failure instanceof RunFile.Unreadable) return true;
+        LOG.warn("Could not merge {} in {}, and will try again: {}", tree.shape.name(), tree.directory,
+                failure.getMessage());
+        return false;
+    }
+
+    @Override
+    public void end(@Nullable RuntimeException failure) {
+        if (draft != null) draft.close();
+        inputs.forEach(Run::release);
+        tree.ended(this, failure == null);
+    }
+}

@@ -1,0 +1,124 @@
+package org.payledger.storage.lsm;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's background jobs. Each of its two lanes runs one step at a time. Once the store has failed or stopped, every
+ * job ends with that reason. Thread-safe.
+ */
+final class Upkeep {
+    /** Flushes, checkpoints and expiry, in the order that they were asked for. */
+    final Lane ordered = new Lane();
+    /** Merges, the shortest first, so that small runs do not pile up behind a long one. */
+    final Lane merges = new Lane();
+
+    private final Workers workers;
+    private final Runnable onFailure;
+    /** Steps share it. Stopping takes it alone, so that no step touches the directory afterwards. */
+    private final ReadWriteLock stepping = new ReentrantReadWriteLock();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+    Upkeep(Workers workers, Runnable onFailure) {
+        this.workers = workers;
+        this.onFailure = onFailure;
+    }
+
+    void fail(RuntimeException cause) {
+        if (failure.compareAndSet(null, cause)) onFailure.run();
+    }
+
+    void throwIfFailed() {
+        RuntimeException cause = failure.get();
+        if (cause != null) throw cause;
+    }
+
+    boolean isIdle() {
+        return ordered.isEmpty() && merges.isEmpty();
+    }
+
+    /** Ends every job. It lets a step that is under way finish, but waits for none that has yet to start. */
+    void stop() {
+        fail(new CancellationException("the store has been closed or restored"));
+        stepping.writeLock().lock();
+        try {
+            while (!isIdle()) {
+                ordered.advance();
+                merges.advance();
+            }
+        } finally {
+            stepping.writeLock().unlock();
+        }
+    }
+
+    static RuntimeException unchecked(Throwable cause) {
+        return switch (cause) {
+            case RuntimeException e -> e;
+            case IOException e -> new UncheckedIOException(e);
+            default -> new IllegalStateException(cause);
+        };
+    }
+
+    final class Lane {
+        private final List<Job> jobs = new ArrayList<>();
+        private boolean running;
+
+        void add(Job job) {
+            synchronized (this) {
+                jobs.add(job);
+                if (running) return;
+                running = true;
+            }
+            workers.repeat(this::step);
+        }
+
+        private synchronized boolean isEmpty() {
+            return jobs.isEmpty();
+        }
+
+        private long step() {
+            long rest;
+            stepping.readLock().lock();
+            try {
+                rest = advance();
+            } finally {
+                stepping.readLock().unlock();
+            }
+            synchronized (this) {
+                running = !jobs.isEmpty();
+                return running ? rest : Workers.DONE;
+            }
+        }
+
+        /** Gives the next job a step, or ends it. Returns how long to rest. */
+        private long advance() {
+            Job job;
+            synchronized (this) {
+                if (jobs.isEmpty()) return 0;
+                job = Collections.min(jobs, Comparator.comparingLong(Job::rank));
+            }
+            RuntimeException problem = failure.get();
+            try {
+                long rest = problem == null ? job.step() : Workers.DONE;
+                if (rest != Workers.DONE) return rest;
+            } catch (IOException | RuntimeException | Error e) {
+                problem = unchecked(e);
+                if (job.isFatal(problem)) fail(problem);
+            }
+            job.end(problem);
+            synchronized (this) {
+                jobs.remove(job);
+            }
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package org.payledger.storage.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/** The loop that owns a store neither touches the disk nor waits for it. */
+class NeverBlocksTest {
+    private static final int MEMORY_BYTES = 1 << 20;
+
+    private final SimulatedStore node = new SimulatedStore(1, MEMORY_BYTES);
+    private final LsmStore store = node.open("store");
+    private int rows;
+
+    private static byte[] key(int row) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(row * 0x9E3779B97F4A7C15L).array();
+    }
+
+    private CompletableFuture<Void> writeUntilThereIsNoRoom() {
+        var woken = new CompletableFuture<Void>();
+        return node.onLoop(() -> {
+            for (; store.hasRoom(() -> woken.complete(null)); rows++) {
+                store.put(Table.CLAIMS, key(rows), key(rows));
+                store.append(key(rows));
+            }
+            return woken;
+        });
+    }
+
+    @Test
+    void aDiskThatHangsStopsTheWriterWithinItsBudgetAndWakesItAfterwards() {
+        node.machine.setDiskHangs(true);
+        CompletableFuture<Void> woken = writeUntilThereIsNoRoom();
+        node.runFor(60_000);
+        assertThat(woken).isNotDone();
+        assertThat(store.usage().bufferBytes()).isLessThan(MEMORY_BYTES);
+        node.machine.setDiskHangs(false);
+        node.await(woken);
+        node.settle(store);
+        assertThat(store.hasRoom(() -> {})).isTrue();
+        assertThat(node.machine.disk().usesOnLoops()).isZero();
+    }
+
+    @Test
+    void aFlushThatFailsWakesTheWriterToTellIt() {
+        node.machine.disk().setFull(true);
+        node.await(writeUntilThereIsNoRoom());
+        assertThatThrownBy(() -> store.hasRoom(() -> {})).hasMessageContaining("No space left");
+    }
+
+    @Test
+    void rowsThatWereFetchedAreReadFromMemory() {
+        for (int round = 0; round < 8; round++)
+            node.await(writeUntilThereIsNoRoom());
+        node.settle(store);
+        store.advance(1, 0, Long.MAX_VALUE);
+        Keys keys = new Keys();
+        keys.add(key(-1), 0, Long.BYTES);
+        assertThat(store.prefetch(Table.CLAIMS, keys)).as("a new key").isTrue();
+        keys.add(key(5), 0, Long.BYTES);
+        assertThat(store.prefetch(Table.CLAIMS, keys)).as("an old key").isFalse();
+
+        Consumer<StoreReader> reads = reader -> {
+            assertThat(reader.get(Table.CLAIMS, key(5))).isEqualTo(key(5));
+            assertThat(reader.read(6)).isEqualTo(key(5));
+            reader.scan(Table.CLAIMS, key(9), (found, _) -> !Arrays.equals(found, key(9)));
+        };
+        var woken = new CompletableFuture<Void>();
+        store.fetch(reads, () -> woken.complete(null));
+        node.await(woken);
+        node.onLoop(() -> {
+            store.advance(2, 0, Long.MAX_VALUE);
+            reads.accept(store);
+            return true;
+        });
+        assertThat(node.machine.disk().usesOnLoops()).isZero();
+    }
+}

@@ -1,0 +1,64 @@
+package org.payledger.storage.lsm;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.payledger.runtime.Loop;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.Simulation;
+
+/** Stores on a simulated machine. Their background work goes on only while the simulation is run. */
+final class SimulatedStore {
+    private static final Duration LIMIT = Duration.ofMinutes(10);
+
+    final Simulation simulation;
+    final Machine machine;
+
+    private final long memoryBytes;
+    private LsmStorage storage;
+    private Loop loop;
+
+    SimulatedStore(long seed, long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+        simulation = new Simulation(seed);
+        machine = simulation.machine(0);
+        start();
+    }
+
+    /** Starts a process, after the one before has ended. */
+    void start() {
+        loop = machine.start(1).loops().first();
+        storage = new LsmStorage(memoryBytes, simulation.scheduler().random().split());
+    }
+
+    Path path(String name) {
+        return machine.disk().root().resolve(name);
+    }
+
+    LsmStore open(String name) {
+        return (LsmStore) storage.open(path(name), loop);
+    }
+
+    void runUntil(BooleanSupplier done) {
+        if (!simulation.scheduler().runUntil(done, LIMIT)) throw new AssertionError("not done after " + LIMIT);
+    }
+
+    void runFor(int millis) {
+        simulation.scheduler().runFor(Duration.ofMillis(millis));
+    }
+
+    void await(CompletableFuture<?> work) {
+        runUntil(work::isDone);
+        work.join();
+    }
+
+    void settle(LsmStore store) {
+        runUntil(store::settled);
+    }
+
+    <T> T onLoop(Supplier<T> task) {
+        return simulation.await(loop, LIMIT, () -> CompletableFuture.completedFuture(task.get()));
+    }
+}
