@@ -79,6 +79,7 @@ class CrashTest {
                 switch (random.nextInt(12)) {
                     case 0 -> node.machine.disk().setFull(true);
                     case 1 -> node.machine.disk().failWrites(_ -> random.nextInt(20) == 0);
+                    case 5, 6 -> crashNearAManifest();
                     case 2, 3, 4 -> {
                         if (!published.isEmpty()) model = restore(store);
                         continue;
@@ -88,6 +89,15 @@ class CrashTest {
                 }
                 if (!checkpoint(store, model)) return;
             }
+        }
+
+        /** Few of a checkpoint's steps come after its manifest is begun, so chance alone would seldom stop it there. */
+        private void crashNearAManifest() {
+            node.machine.disk().failWrites(file -> {
+                if (file.toString().contains("manifest") && random.nextInt(4) == 0)
+                    node.machine.crashAfter(random.nextInt(3), true);
+                return false;
+            });
         }
 
         private boolean checkpoint(DurableStore store, Model model) {
