@@ -3,20 +3,20 @@ package org.payledger.ledger.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.ReplyReader;
 
 /** Sends commands and queries, those of one loop turn in one frame per shard, and carries the clock between shards. */
 final class Calls {
@@ -27,46 +27,81 @@ final class Calls {
     private static final int MAX_PAUSE_MILLIS = 50;
     private static final int MAX_SWEEPS = 100;
 
-    private final class Outbox {
-        final int shard;
-        final ShardPort.Access access;
-        final Encoder frame = new Encoder(256);
-        List<CompletableFuture<Reply>> waiting = new ArrayList<>();
+    private static final int ACCESSES = ShardPort.Access.values().length;
 
-        Outbox(int shard, ShardPort.Access access) {
+    /** What waits for one call's reply. Exactly one of these is called, unless {@link #receive} throws. */
+    interface Receiver {
+        /** @param reply positioned at this call's reply, and good only until this returns */
+        void receive(ReplyReader.Kind kind, ReplyReader reply);
+
+        void fail(Throwable failure);
+    }
+
+    private static final class FutureReply extends CompletableFuture<Reply> implements Receiver {
+        @Override
+        public void receive(ReplyReader.Kind kind, ReplyReader reply) {
+            complete(reply.reply());
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            completeExceptionally(failure);
+        }
+    }
+
+    /** The frame that is being filled for one shard. To add a call, write it to {@link #frame} and then {@link #await}. */
+    final class Outbox {
+        private final int shard;
+        private final ShardPort.Access access;
+        private final Encoder frame = new Encoder(256);
+        private final List<Receiver> waiting = new ArrayList<>();
+
+        private Outbox(int shard, ShardPort.Access access) {
             this.shard = shard;
             this.access = access;
         }
 
-        <T> CompletableFuture<Reply> add(Codec<T> codec, T call, boolean alone) {
+        Encoder frame() {
             if (waiting.isEmpty()) {
-                if (filled.isEmpty()) port.soon(Calls.this::flush);
+                if (filled.isEmpty()) port.soon(flush);
                 filled.add(this);
                 Frames.start(frame);
             }
-            codec.write(frame, call);
-            CompletableFuture<Reply> reply = new CompletableFuture<>();
-            waiting.add(reply);
-            if (alone || waiting.size() == MAX_FRAME_CALLS || frame.size() >= MAX_FRAME_BYTES) send();
+            return frame;
+        }
+
+        void await(Receiver receiver) {
+            waiting.add(receiver);
+            if (waiting.size() == MAX_FRAME_CALLS || frame.size() >= MAX_FRAME_BYTES) send();
+        }
+
+        private <T> CompletableFuture<Reply> add(Codec<T> codec, T call, boolean alone) {
+            codec.write(frame(), call);
+            FutureReply reply = new FutureReply();
+            await(reply);
+            if (alone) send();
             return reply;
         }
 
-        void send() {
+        private void send() {
             if (waiting.isEmpty()) return;
-            List<CompletableFuture<Reply>> sent = waiting;
-            waiting = new ArrayList<>();
-            port.send(shard, access, Frames.finish(frame, clock)).thenAccept(replies -> deliver(replies, sent))
-                    .exceptionally(failure -> {
-                        sent.forEach(reply -> reply.completeExceptionally(failure));
-                        return null;
-                    });
+            Receiver[] sent = waiting.toArray(new Receiver[0]);
+            waiting.clear();
+            port.send(shard, access, Frames.finish(frame, clock)).whenComplete((replies, failure) -> {
+                if (failure == null) {
+                    deliver(replies, sent);
+                } else {
+                    fail(sent, 0, failure);
+                }
+            });
         }
     }
 
     private final ShardPort port;
     private final Supplier<SlotMap> map;
-    private final Map<Integer, Outbox> outboxes = new HashMap<>();
+    private final Runnable flush = this::flush;
     private final List<Outbox> filled = new ArrayList<>();
+    private @Nullable Outbox[] outboxes = {};
     private long clock;
 
     Calls(ShardPort port, Supplier<SlotMap> map) {
@@ -158,22 +193,26 @@ final class Calls {
     }
 
     private CompletableFuture<Reply> follow(int shard, IntFunction<CompletableFuture<Reply>> call, int hops) {
-        return call.apply(shard).thenCompose(reply -> {
-            if (reply instanceof Reply.Doubting) {
-                throw new Unavailable("shard " + shard + " is recovering its keys after a forced quorum", false);
-            }
-            if (!(reply instanceof Reply.Moved moved)) return completedFuture(reply);
-            if (hops == MAX_HOPS) throw new Unavailable("the slot is moving between shards", false);
-            return pause(hops).thenCompose(_ -> follow(moved.shard(), call, hops + 1));
-        });
+        return call.apply(shard).thenCompose(reply -> follow(shard, reply, call, hops));
     }
 
-    private Outbox outbox(int shard, ShardPort.Access access) {
-        Integer key = shard * 4 + access.ordinal();
-        Outbox outbox = outboxes.get(key);
+    /** Goes on from the reply of a shard that was taken for a slot's owner, after so many hops. */
+    CompletableFuture<Reply> follow(int shard, Reply reply, IntFunction<CompletableFuture<Reply>> call, int hops) {
+        if (reply instanceof Reply.Doubting) {
+            throw new Unavailable("shard " + shard + " is recovering its keys after a forced quorum", false);
+        }
+        if (!(reply instanceof Reply.Moved moved)) return completedFuture(reply);
+        if (hops == MAX_HOPS) throw new Unavailable("the slot is moving between shards", false);
+        return pause(hops).thenCompose(_ -> follow(moved.shard(), call, hops + 1));
+    }
+
+    Outbox outbox(int shard, ShardPort.Access access) {
+        int index = shard * ACCESSES + access.ordinal();
+        if (index >= outboxes.length) outboxes = Arrays.copyOf(outboxes, index + 1);
+        Outbox outbox = outboxes[index];
         if (outbox == null) {
             outbox = new Outbox(shard, access);
-            outboxes.put(key, outbox);
+            outboxes[index] = outbox;
         }
         return outbox;
     }
@@ -183,12 +222,23 @@ final class Calls {
         filled.clear();
     }
 
-    private void deliver(byte[] frame, List<CompletableFuture<Reply>> waiting) {
-        Decoder in = new Decoder(frame);
-        saw(Frames.open(in));
-        for (CompletableFuture<Reply> reply : waiting) {
-            if (!in.hasMore()) throw new Unavailable("the answers were too large to be sent together", true);
-            reply.complete(Frames.REPLIES.read(in));
+    private void deliver(byte[] frame, Receiver[] waiting) {
+        ReplyReader replies = new ReplyReader();
+        int next = 0;
+        try {
+            saw(replies.open(frame));
+            for (; next < waiting.length; next++) {
+                if (!replies.hasMore()) throw new Unavailable("the answers were too large to be sent together", true);
+                waiting[next].receive(replies.next(), replies);
+            }
+        } catch (RuntimeException failure) {
+            fail(waiting, next, failure);
+        }
+    }
+
+    private static void fail(Receiver[] waiting, int first, Throwable failure) {
+        for (int i = first; i < waiting.length; i++) {
+            waiting[i].fail(failure);
         }
     }
 }

@@ -91,7 +91,14 @@ public final class Gateway {
      * @param wanted whether the caller still waits; if not, an order that meets contention is left undecided
      */
     public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, BooleanSupplier wanted) {
-        return keyed.submit(key, order, wanted);
+        FutureOutcome outcome = new FutureOutcome(wanted);
+        submit(key, order, outcome);
+        return outcome;
+    }
+
+    /** The same with no future, for callers that have many orders in flight. The submitter is never called inline. */
+    public void submit(String key, Order order, Submitter submitter) {
+        keyed.submit(key, order, submitter);
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Invitations.Invitation;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Digest;
@@ -27,10 +27,16 @@ import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.CommandWriter;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.ReplyReader;
 
-/** Whatever goes by idempotency key: first to the key's shard, then to the shard that its claim names. */
+/**
+ * Whatever goes by idempotency key: first to the key's shard, then to the shard that its claim names. A
+ * {@link Submission} takes those two steps with no futures, and hands any other reply to the methods that have them.
+ */
 final class KeyedRequests {
     private final Calls calls;
     private final Errands errands;
@@ -38,6 +44,7 @@ final class KeyedRequests {
     private final LostIds lostIds;
     private final Notices notices;
     private final MessageDigest sha256 = Hashes.sha256();
+    private final Encoder scratch = new Encoder(256);
 
     KeyedRequests(Calls calls, Errands errands, Invitations invitations, LostIds lostIds, Notices notices) {
         this.lostIds = lostIds;
@@ -47,28 +54,144 @@ final class KeyedRequests {
         this.notices = notices;
     }
 
-    CompletableFuture<Outcome<Recorded>> submit(String text, Order order, BooleanSupplier wanted) {
-        KeyHash key = KeyHash.of(sha256, text);
-        Digest fingerprint = Fingerprints.of(sha256, order);
-        int executor = executor(key, order);
-        CompletableFuture<Reply> claimed = calls.atOwner(key.slot(),
-                shard -> {
-                    Command claim = new Command.ClaimKey(key, fingerprint, executor, shard == executor ? order : null);
-                    return calls.start(shard, claim).thenApply(reply -> inFull(reply, shard, key, order));
-                });
-        Invitation invitation = invitations.consider(order, executor);
-        CompletableFuture<Reply> ended = claimed.thenCompose(reply -> reply instanceof Reply.Claimed claim
-                ? executeOrRenew(key, fingerprint, claim, order, invitation, wanted)
-                : completedFuture(reply));
-        if (invitation != null) ended.whenComplete((_, _) -> invitation.close());
-        return ended.thenApply(reply -> switch (reply) {
-            case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
-            case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
-            case Reply.Lost _ -> throw Unavailable.ofLostId();
-            case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
-            case Reply.Leapt _ -> throw new Unavailable("the clocks have jumped past the hold's expiry time", false);
-            default -> throw expiring();
-        });
+    void submit(String text, Order order, Submitter submitter) {
+        new Submission(KeyHash.of(sha256, text), order, submitter).claim();
+    }
+
+    /** One order on its way. */
+    private final class Submission implements Calls.Receiver {
+        private final KeyHash key;
+        private final Order order;
+        private final byte[] encoded;
+        private final Submitter submitter;
+        private @Nullable Invitation invitation;
+        private int executor;
+        /** The shard whose reply is awaited. */
+        private int shard;
+        private boolean claimed;
+        private long claimTime;
+
+        Submission(KeyHash key, Order order, Submitter submitter) {
+            this.key = key;
+            this.order = order;
+            this.submitter = submitter;
+            Frames.ORDERS.write(scratch, order);
+            encoded = scratch.take();
+        }
+
+        void claim() {
+            Digest fingerprint = Fingerprints.of(sha256, encoded);
+            executor = executor(key, order);
+            shard = calls.shardOf(key.slot());
+            Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
+            CommandWriter.claim(outbox.frame(), key.slot(), key.digest().high(), key.digest().low(), fingerprint.high(),
+                    fingerprint.low(), executor, encoded, 0, shard == executor ? encoded.length : 0);
+            outbox.await(this);
+            invitation = invitations.consider(order, executor);
+        }
+
+        @Override
+        public void receive(ReplyReader.Kind kind, ReplyReader reply) {
+            if (kind == ReplyReader.Kind.PAID) {
+                paid(reply.position(), reply.time());
+            } else if (kind == ReplyReader.Kind.CLAIMED && !claimed && invitation == null) {
+                claimed = true;
+                claimTime = reply.time();
+                shard = reply.shard();
+                Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.FINISH);
+                CommandWriter.execute(outbox.frame(), key.slot(), key.digest().high(), key.digest().low(), claimTime,
+                        encoded, 0, encoded.length, List.of());
+                outbox.await(this);
+            } else {
+                completedFuture(inFull(reply.reply(), shard, key, order))
+                        .thenCompose(claimed ? this::afterExecute : this::afterClaim).thenApply(KeyedRequests::outcome)
+                        .whenComplete(this::end);
+            }
+        }
+
+        @Override
+        public void fail(Throwable failure) {
+            closeInvitation();
+            submitter.failed(failure);
+        }
+
+        private void paid(long position, long time) {
+            closeInvitation();
+            submitter.paid((Order.Payment) order, new TransactionId(shard, position, (int) time, key.prefix()), time);
+        }
+
+        private void end(Outcome<Recorded> outcome, @Nullable Throwable failure) {
+            if (failure != null) {
+                fail(failure);
+            } else {
+                closeInvitation();
+                submitter.decided(outcome);
+            }
+        }
+
+        private void closeInvitation() {
+            if (invitation != null) invitation.close();
+        }
+
+        private CompletableFuture<Reply> afterClaim(Reply first) {
+            return calls.follow(shard, first, owner -> calls.start(owner, claimAt(executor, owner == executor))
+                    .thenApply(reply -> inFull(reply, owner, key, order)), 0)
+                    .thenCompose(reply -> reply instanceof Reply.Claimed claim
+                            ? execute(claim, order, invitation).thenCompose(executed -> renewIfNeeded(claim, executed))
+                            : completedFuture(reply));
+        }
+
+        private CompletableFuture<Reply> afterExecute(Reply first) {
+            Reply.Claimed claim = new Reply.Claimed(shard, claimTime, false);
+            return errands.finish(completedFuture(first), sender(claim, order), submitter::isWaiting)
+                    .thenCompose(executed -> renewIfNeeded(claim, executed));
+        }
+
+        private CompletableFuture<Reply> renewIfNeeded(Reply.Claimed claim, Reply executed) {
+            if (executed instanceof Reply.Lost) return executeOnReplacement(claim);
+            if (!(executed instanceof Reply.Lapsed)) return completedFuture(executed);
+            Command renew = new Command.Renew(claimAt(claim.shard(), false), claim.time());
+            return calls.atOwner(key.slot(), owner -> calls.write(owner, renew)).thenCompose(
+                    next -> next instanceof Reply.Claimed renewed
+                            ? execute(renewed, order, null)
+                            : completedFuture(next));
+        }
+
+        /** The key stays bound to the order as it was sent, so that every retry of it is a replay. */
+        private CompletableFuture<Reply> executeOnReplacement(Reply.Claimed claim) {
+            return lostIds.replacement(Objects.requireNonNull(order.subject())).thenCompose(subject -> {
+                Order amended = order.about(subject);
+                if (subject.shard() == claim.shard() || subject.position() == TransactionId.UNREACHED_POSITION) {
+                    return execute(claim, amended, null);
+                }
+                Command redirect = new Command.Redirect(claimAt(subject.shard(), false), claim.time());
+                return calls.atOwner(key.slot(), owner -> calls.write(owner, redirect))
+                        .thenCompose(next -> next instanceof Reply.Claimed redirected
+                                ? notices.handOver(claim.shard(), key, redirected)
+                                        .thenCompose(_ -> execute(redirected, amended, null))
+                                : completedFuture(next));
+            });
+        }
+
+        private CompletableFuture<Reply> execute(Reply.Claimed claim, Order what, @Nullable Invitation invited) {
+            if (claim.parked()) {
+                Reply.Claimed handedOver = new Reply.Claimed(claim.shard(), claim.time(), false);
+                return notices.handOver(key, claim).thenCompose(_ -> execute(handedOver, what, invited));
+            }
+            Function<List<Aid>, CompletableFuture<Reply>> send = sender(claim, what);
+            return errands.finish(invited == null ? send.apply(List.of()) : invited.accompany(claim.shard(), send),
+                    send,
+                    submitter::isWaiting);
+        }
+
+        private Function<List<Aid>, CompletableFuture<Reply>> sender(Reply.Claimed claim, Order what) {
+            return aids -> calls.write(claim.shard(), new Command.Execute(key, claim.time(), what, List.of(), aids))
+                    .thenApply(reply -> inFull(reply, claim.shard(), key, what));
+        }
+
+        private Command.ClaimKey claimAt(int named, boolean withOrder) {
+            return new Command.ClaimKey(key, Fingerprints.of(sha256, encoded), named, withOrder ? order : null);
+        }
     }
 
     CompletableFuture<Optional<Outcome<Tracked>>> find(String text) {
@@ -84,55 +207,20 @@ final class KeyedRequests {
                 });
     }
 
-    private CompletableFuture<Reply> executeOrRenew(KeyHash key, Digest fingerprint, Reply.Claimed claim, Order order,
-            @Nullable Invitation invitation, BooleanSupplier wanted) {
-        return execute(key, claim, order, invitation, wanted).thenCompose(reply -> {
-            if (reply instanceof Reply.Lost) return executeOnReplacement(key, fingerprint, claim, order, wanted);
-            if (!(reply instanceof Reply.Lapsed)) return completedFuture(reply);
-            Command renew = new Command.Renew(new Command.ClaimKey(key, fingerprint, claim.shard(), null),
-                    claim.time());
-            return calls.atOwner(key.slot(), shard -> calls.write(shard, renew)).thenCompose(
-                    next -> next instanceof Reply.Claimed renewed
-                            ? execute(key, renewed, order, null, wanted)
-                            : completedFuture(next));
-        });
-    }
-
-    /** The key stays bound to the order as it was sent, so that every retry of it is a replay. */
-    private CompletableFuture<Reply> executeOnReplacement(KeyHash key, Digest fingerprint, Reply.Claimed claim,
-            Order order, BooleanSupplier wanted) {
-        return lostIds.replacement(Objects.requireNonNull(order.subject())).thenCompose(subject -> {
-            Order amended = order.about(subject);
-            if (subject.shard() == claim.shard() || subject.position() == TransactionId.UNREACHED_POSITION) {
-                return execute(key, claim, amended, null, wanted);
-            }
-            Command redirect = new Command.Redirect(new Command.ClaimKey(key, fingerprint, subject.shard(), null),
-                    claim.time());
-            return calls.atOwner(key.slot(), shard -> calls.write(shard, redirect))
-                    .thenCompose(next -> next instanceof Reply.Claimed redirected
-                            ? notices.handOver(claim.shard(), key, redirected)
-                                    .thenCompose(_ -> execute(key, redirected, amended, null, wanted))
-                            : completedFuture(next));
-        });
-    }
-
-    private CompletableFuture<Reply> execute(KeyHash key, Reply.Claimed claim, Order order,
-            @Nullable Invitation invitation, BooleanSupplier wanted) {
-        if (claim.parked()) {
-            Reply.Claimed handedOver = new Reply.Claimed(claim.shard(), claim.time(), false);
-            return notices.handOver(key, claim).thenCompose(_ -> execute(key, handedOver, order, invitation, wanted));
-        }
-        Function<List<Aid>, CompletableFuture<Reply>> send = aids -> calls.write(claim.shard(),
-                new Command.Execute(key, claim.time(), order, List.of(), aids))
-                .thenApply(reply -> inFull(reply, claim.shard(), key, order));
-        return errands
-                .finish(invitation == null ? send.apply(List.of()) : invitation.accompany(claim.shard(), send), send,
-                        wanted);
+    private static Outcome<Recorded> outcome(Reply reply) {
+        return switch (reply) {
+            case Reply.Posted(Recorded recorded, boolean replayed) -> new Outcome.Applied<>(recorded, replayed);
+            case Reply.Refused(Refusal refusal, boolean replayed) -> new Outcome.Refused<>(refusal, replayed);
+            case Reply.Lost _ -> throw Unavailable.ofLostId();
+            case Reply.Lapsed _ -> throw new Unavailable("the ledger's clock is jumping", false);
+            case Reply.Leapt _ -> throw new Unavailable("the clocks have jumped past the hold's expiry time", false);
+            default -> throw expiring();
+        };
     }
 
     private static Reply inFull(Reply reply, int shard, KeyHash key, Order order) {
         return reply instanceof Reply.Paid paid
-                ? new Reply.Posted(paid.recorded(shard, key, (Order.Payment) order), false)
+                ? new Reply.Posted(paid.recorded(shard, key.prefix(), (Order.Payment) order), false)
                 : reply;
     }
 

@@ -10,6 +10,10 @@ public final class Fingerprints {
     private Fingerprints() {}
 
     public static Digest of(MessageDigest sha256, Order order) {
-        return Digest.of(sha256, ORDERS.encode(order));
+        return of(sha256, ORDERS.encode(order));
+    }
+
+    public static Digest of(MessageDigest sha256, byte[] encodedOrder) {
+        return Digest.of(sha256, encodedOrder);
     }
 }

@@ -57,12 +57,12 @@ public sealed interface Reply {
     @Tag(29)
     record Paid(long position, long time) implements Reply {
         /** The transaction, as a shard made it of a key's order, but without its entries' links. */
-        public Recorded recorded(int shard, KeyHash key, Order.Payment order) {
+        public Recorded recorded(int shard, long keyPrefix, Order.Payment order) {
             PaymentTerms terms = PaymentTerms.of(order);
             List<Entry> entries = terms.legs(terms.shares(PaymentTotals.NONE)).stream()
                     .map(leg -> new Entry(leg.account(), leg.currency(), leg.amount(), 0)).toList();
             return new Recorded(shard, position,
-                    new Transaction(time, new Cause.Payment(order.metadata(), null), entries, key.prefix()));
+                    new Transaction(time, new Cause.Payment(order.metadata(), null), entries, keyPrefix));
         }
     }
 

@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.PaymentView;
@@ -90,10 +91,20 @@ final class Documents {
     }
 
     static void payment(JsonGenerator json, Ids ids, Recorded recorded, PaymentView view) {
+        payment(json, ids.format(recorded), recorded.time(), PaymentTerms.of(recorded), metadataOf(recorded.cause()),
+                view);
+    }
+
+    /** The same bytes as {@link #created} writes from the payment's record. */
+    static void newPayment(JsonGenerator json, String id, long time, Order.Payment order) {
+        payment(json, id, time, PaymentTerms.of(order), order.metadata(), PaymentView.NONE);
+    }
+
+    private static void payment(JsonGenerator json, String id, long time, PaymentTerms terms, Metadata metadata,
+            PaymentView view) {
         PaymentTotals totals = view.totals();
-        PaymentTerms terms = PaymentTerms.of(recorded);
         json.writeStartObject();
-        json.writeName(ID).writeString(ids.format(recorded));
+        json.writeName(ID).writeString(id);
         json.writeName(STATUS).writeString(switch (totals.status()) {
             case PENDING -> "pending";
             case FAILED -> "failed";
@@ -104,8 +115,8 @@ final class Documents {
         json.writeName(AMOUNT).writeNumber(terms.amount());
         json.writeName(FEE).writeNumber(terms.fee());
         json.writeName(CURRENCY).writeString(terms.currency());
-        metadata(json, metadataOf(recorded.cause()));
-        json.writeName(CREATED).writeString(Times.format(recorded.time()));
+        metadata(json, metadata);
+        json.writeName(CREATED).writeString(Times.format(time));
         json.writeName(AMOUNT_REFUNDED).writeNumber(terms.capped(totals.deductions().refunded()));
         json.writeName(AMOUNT_DISPUTED).writeNumber(terms.capped(totals.deductions().disputed()));
         FactDocuments.binding(json, terms, view);

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.server.http.Problem;
+import org.payledger.server.http.Request;
 
 /**
  * An idempotency key as a caller spelled it. HTTP trims a header's spaces and gives its quotes a meaning, and JSON does
@@ -23,8 +24,10 @@ record IdempotencyKey(String text, boolean ambiguous, String source) {
         return new IdempotencyKey(text, text.startsWith(" ") || text.endsWith(" ") || text.startsWith("\""), source);
     }
 
-    /** The header is bare, or exactly one RFC 9651 string. */
-    static IdempotencyKey ofHeader(String header) {
+    /** A request's own key. The header is bare, or exactly one RFC 9651 string. */
+    static IdempotencyKey of(Request request) {
+        String header = request.header(Request.IDEMPOTENCY_KEY);
+        if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
         IdempotencyKey key = of(unquote(header), "the header Idempotency-Key");
         boolean misquoted = header.startsWith("\"") && !QUOTED.matcher(header).matches();
         return misquoted ? new IdempotencyKey(key.text, true, key.source) : key;

@@ -23,7 +23,7 @@ final class LedgerRoutes {
     }
 
     private static CompletableFuture<Response> snapshot(Request request) {
-        if (request.body().length > 0) request.fields();
+        if (request.bodyLength() > 0) request.fields();
         return request.gateway().snapshot().thenApply(snapshot -> Response.json(201, json -> {
             json.writeStartObject().writeStringProperty("as_of", Times.format(snapshot.asOf()));
             json.writeObjectPropertyStart("totals");

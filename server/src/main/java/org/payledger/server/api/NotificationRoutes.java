@@ -20,12 +20,14 @@ final class NotificationRoutes {
     static void addTo(Routes routes, WebhookVerifier verifier) {
         routes.post("/v1/notifications", Permission.PUBLIC, request -> {
             verifier.verify(request);
-            return deliver(request, Fields.parse(request.body())).thenApply(Answer::response);
+            return deliver(request, request.json()).thenApply(Answer::response);
         });
-        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC, request -> Answer.batch(request, () -> {
-            verifier.verify(request);
-            return request.fields("notifications");
-        }, "notifications", item -> deliver(request, Fields.item(item, "each of 'notifications'"))));
+        routes.postLarge("/v1/notifications/batch", Permission.PUBLIC,
+                request -> Batch.start(request, Preference.REPRESENTATION, () -> {
+                    verifier.verify(request);
+                    return request.fields("notifications");
+                }, "notifications", (element, answers, item) -> answers.setLater(item,
+                        deliver(request, Fields.item(element, "each of 'notifications'")))));
     }
 
     private static CompletableFuture<Answer> deliver(Request request, Fields body) {

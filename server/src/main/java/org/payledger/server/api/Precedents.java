@@ -34,24 +34,28 @@ final class Precedents {
         });
     }
 
-    static <T> CompletableFuture<T> submit(Gateway gateway, String key, Order order,
-            Supplier<CompletableFuture<T>> action) {
+    /** Whether an order names a currency that is not listed. */
+    static boolean areNeeded(Order order) {
         if (order instanceof Order.Payment payment && isListed(payment.currency())
-                && isListedAccount(payment.customer())
-                && isListedAccount(payment.merchant())) {
-            return action.get();
+                && isListedAccount(payment.customer()) && isListedAccount(payment.merchant())) {
+            return false;
         }
+        return uses(order).stream().anyMatch(use -> !isListed(use.currency));
+    }
+
+    /** Fails if the order may not be submitted. */
+    static CompletableFuture<Void> check(Gateway gateway, String key, Order order) {
         List<Use> uses = uses(order);
         List<String> unlisted = uses.stream().map(Use::currency).filter(code -> !isListed(code)).distinct().toList();
-        if (unlisted.isEmpty()) return action.get();
+        if (unlisted.isEmpty()) return completedFuture(null);
         CompletableFuture<Boolean> allHeld = completedFuture(true);
         for (String code : unlisted) {
             allHeld = allHeld.thenCompose(held -> held ? anyHolds(gateway, uses, code) : completedFuture(false));
         }
         return allHeld.thenCombine(gateway.findByKey(key), (held, recorded) -> held || recorded.isPresent())
-                .thenCompose(allowed -> {
-                    if (allowed) return action.get();
-                    throw unlisted("'currency', and that of a built-in customer, merchant or other account,");
+                .thenAccept(allowed -> {
+                    if (!allowed)
+                        throw unlisted("'currency', and that of a built-in customer, merchant or other account,");
                 });
     }
 

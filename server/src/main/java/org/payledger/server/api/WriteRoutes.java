@@ -1,16 +1,15 @@
 package org.payledger.server.api;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Order;
-import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.Recorded;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
-import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
@@ -20,11 +19,10 @@ final class WriteRoutes {
     private static final String ACCOUNTS = "/v1/accounts";
     private static final String HOLDS = "/v1/holds/";
     private static final List<Orders> ORDERS = List.of(Orders.values());
-    private static final byte[] NO_FIELDS = {'{', '}'};
 
     private final Traffic traffic;
     @SuppressWarnings("ThreadLocalUsage") // A process may serve several ledgers, as tests do.
-    private final ThreadLocal<Attempts> attempts = ThreadLocal.withInitial(Attempts::new);
+    private final ThreadLocal<Map<String, Attempt>> underWay = ThreadLocal.withInitial(HashMap::new);
 
     WriteRoutes(Traffic traffic) {
         this.traffic = traffic;
@@ -32,89 +30,76 @@ final class WriteRoutes {
 
     void addTo(Routes routes) {
         routes.post(ACCOUNTS, Permission.WRITE, request -> {
-            Preference preference = Preference.of(request);
-            return createAccount(request, preference, Fields.parse(request.body()))
-                    .thenApply(answer -> preference.mark(answer.response()));
+            Answers answers = Answers.single(request, Preference.of(request));
+            createAccount(request.json(), answers, 0);
+            return answers;
         });
         for (Orders kind : ORDERS) {
-            routes.post(kind.path(), Permission.WRITE, request -> single(request, kind));
+            routes.post(kind.path(), Permission.WRITE, request -> timed(single(request, kind)));
         }
-        routes.postLarge("/v1/batch", Permission.WRITE, this::batch);
+        routes.postLarge("/v1/batch", Permission.WRITE, request -> timed(
+                Batch.start(request, Preference.of(request), () -> request.fields("requests"), "requests",
+                        this::item)));
     }
 
-    private CompletableFuture<Response> single(Request request, Orders kind) {
-        String header = request.header(Request.IDEMPOTENCY_KEY);
-        if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
-        IdempotencyKey key = IdempotencyKey.ofHeader(header);
-        Fields body = Fields.parse(kind == Orders.VOID && request.body().length == 0 ? NO_FIELDS : request.body());
-        Preference preference = Preference.of(request);
-        return submit(request, preference, kind, request.parameter(), key, body).thenApply(answer -> {
-            if (kind == Orders.PAYMENT) traffic.time(request.startNanos());
-            return preference.mark(answer.response());
+    private CompletableFuture<Response> timed(Answers answers) {
+        return answers.thenApply(response -> {
+            if (answers.hasPayments) traffic.time(answers.request.startNanos());
+            return response;
         });
     }
 
-    private CompletableFuture<Response> batch(Request request) {
-        Preference preference = Preference.of(request);
-        boolean[] hasPayments = {false};
-        return Answer.batch(request, () -> request.fields("requests"), "requests", element -> {
-            Fields item = Fields.item(element, "each of 'requests'").only("path", "key", "body");
-            hasPayments[0] |= item.string("path").equals(Orders.PAYMENT.path());
-            return item(request, preference, item);
-        }).thenApply(response -> {
-            if (hasPayments[0]) traffic.time(request.startNanos());
-            return preference.mark(response);
-        });
+    private Answers single(Request request, Orders kind) {
+        IdempotencyKey key = IdempotencyKey.of(request);
+        Fields body = kind == Orders.VOID && request.bodyLength() == 0 ? Fields.none() : request.json();
+        Answers answers = Answers.single(request, Preference.of(request));
+        submit(kind, request.parameter(), key, body, answers, 0);
+        return answers;
     }
 
-    private CompletableFuture<Answer> item(Request request, Preference preference, Fields item) {
-        String path = item.string("path");
-        if (path.equals(ACCOUNTS)) return createAccount(request, preference, item.object("body"));
+    private void item(Object element, Answers answers, int item) {
+        Fields fields = Fields.item(element, "each of 'requests'").only("path", "key", "body");
+        String path = fields.string("path");
+        if (path.equals(ACCOUNTS)) {
+            createAccount(fields.object("body"), answers, item);
+            return;
+        }
         String id = "";
         if (path.startsWith(HOLDS) && path.lastIndexOf('/') > HOLDS.length()) {
             id = path.substring(HOLDS.length(), path.lastIndexOf('/'));
             path = HOLDS + "{id}" + path.substring(path.lastIndexOf('/'));
         }
         for (Orders kind : ORDERS) {
-            if (kind.path().equals(path))
-                return submit(request, preference, kind, id, IdempotencyKey.of(item.string("key"), "'key'"),
-                        item.object("body"));
+            if (!kind.path().equals(path)) continue;
+            submit(kind, id, IdempotencyKey.of(fields.string("key"), "'key'"), fields.object("body"), answers, item);
+            return;
         }
-        throw item.invalid("path", "must be /v1/accounts or the path of a keyed request, such as /v1/payments");
+        throw fields.invalid("path", "must be /v1/accounts or the path of a keyed request, such as /v1/payments");
     }
 
-    private static CompletableFuture<Answer> createAccount(Request request, Preference preference, Fields body) {
+    private static void createAccount(Fields body, Answers answers, int item) {
+        Gateway gateway = answers.request.gateway();
         AccountDefinition definition = Orders.definition(body);
-        return Precedents.create(request.gateway(), definition, () -> request.gateway().createAccount(definition))
-                .thenApply(outcome -> Answer.of(outcome, account -> json -> {
-                    if (preference == Preference.MINIMAL) {
-                        Documents.minimal(json, account.id());
-                    } else {
-                        AccountRoutes.writeNew(json, account);
-                    }
-                }));
+        Json.Body document = answers.preference == Preference.MINIMAL
+                ? json -> Documents.minimal(json, definition.id())
+                : json -> AccountRoutes.writeNew(json, definition);
+        answers.setLater(item, Precedents.create(gateway, definition, () -> gateway.createAccount(definition))
+                .thenApply(outcome -> Answer.of(outcome, _ -> document)));
     }
 
-    private CompletableFuture<Answer> submit(Request request, Preference preference, Orders kind, String id,
-            IdempotencyKey key, Fields body) {
-        Gateway gateway = request.gateway();
-        Ids ids = gateway.ids();
-        Order order = kind.read(body, id, ids);
-        CompletableFuture<Outcome<Recorded>> decided = key.ifUsable(gateway,
-                () -> Precedents.submit(gateway, key.text(), order,
-                        () -> attempts.get().submit(request, key.text(), order)));
-        return decided.handle((outcome, failure) -> {
-            Answer answer = failure != null
-                    ? Answer.of(failure)
-                    : Answer.of(outcome, recorded -> json -> {
-                        if (preference == Preference.MINIMAL) {
-                            Documents.minimal(json, Documents.createdId(ids, recorded));
-                        } else {
-                            Documents.created(json, ids, recorded);
-                        }
-                    });
-            if (kind == Orders.PAYMENT || kind == Orders.CAPTURE) traffic.count(answer);
-            return answer;
-        });
+    private void submit(Orders kind, String id, IdempotencyKey key, Fields body, Answers answers, int item) {
+        Gateway gateway = answers.request.gateway();
+        Order order = kind.read(body, id, gateway.ids());
+        answers.hasPayments |= kind == Orders.PAYMENT;
+        Attempt attempt = new Attempt(key.text(), order, answers, item, traffic);
+        if (!key.ambiguous() && !Precedents.areNeeded(order)) {
+            attempt.start(underWay.get());
+            return;
+        }
+        key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), order))
+                .thenRun(() -> attempt.start(underWay.get())).exceptionally(failure -> {
+                    attempt.failed(failure);
+                    return null;
+                });
     }
 }

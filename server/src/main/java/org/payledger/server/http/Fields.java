@@ -27,6 +27,10 @@ public final class Fields {
 
     private Fields() {}
 
+    public static Fields none() {
+        return new Fields();
+    }
+
     public static Fields parse(byte[] body) {
         try (JsonParser parser = Json.parser(body)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) throw Problem.invalid("the body must be a JSON object");

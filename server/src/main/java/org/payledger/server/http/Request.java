@@ -43,9 +43,18 @@ public final class Request {
         return body;
     }
 
+    public int bodyLength() {
+        return body.length;
+    }
+
+    /** The body as a JSON object. */
+    public Fields json() {
+        return Fields.parse(body);
+    }
+
     /** The body as a JSON object, which may hold only the fields named. */
     public Fields fields(String... known) {
-        return Fields.parse(body).only(known);
+        return json().only(known);
     }
 
     /** Whether the caller still waits for the answer. To be asked on the event loop. */
