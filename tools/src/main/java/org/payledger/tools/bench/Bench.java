@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Progress;
@@ -23,7 +24,7 @@ import org.payledger.tools.load.Response;
 import org.payledger.tools.processor.Notifications;
 import tools.jackson.databind.JsonNode;
 
-/** One run against one cluster: {@link #openAccounts}, any number of {@link #offer}s, then {@link #checkBalances}. */
+/** One run against one cluster: {@link #openAccounts}, any number of {@link #offer}s, then the checks of the balances. */
 final class Bench implements AutoCloseable {
     private static final int ACCOUNT_BATCH = 1000;
     private static final int OPENING_AT_ONCE = 24_000;
@@ -39,25 +40,27 @@ final class Bench implements AutoCloseable {
     private final Balances balances;
     private final List<LoadClient> clients = new ArrayList<>();
     private final List<Driver> drivers = new ArrayList<>();
+    private final List<Tally> tallies = new ArrayList<>();
 
     /**
      * @param servers the cluster's processes, if they are on this machine, for their CPU time
      * @param shared others write to the cluster too
+     * @param run the name under which a team shares its merchants
      */
     Bench(Workload workload, LoadSettings settings, Notifications signer, int threads, List<ProcessHandle> servers,
-            boolean shared,
+            boolean shared, @Nullable String run,
             PrintWriter progress) {
         this.workload = workload;
         this.signer = signer;
         this.servers = servers;
         this.progress = progress;
         loops = LoadClient.newLoops(threads);
-        population = new Population(workload, threads);
+        population = new Population(workload, threads, run);
         balances = new Balances(population, mismatches, shared);
         for (int i = 0; i < threads; i++) {
             int loop = i;
             LoadClient client = new LoadClient(loops.next(), settings);
-            Sender sender = new Sender(client, signer, workload.batch(), workload.linger());
+            Sender sender = new Sender(client, signer, workload.batch(), workload.linger(), workload.minimal());
             clients.add(client);
             drivers.add(new Driver(client.loop(), threads, sender,
                     meter -> new Traffic(loop, threads, workload, population, sender, balances, mismatches, meter)));
@@ -68,19 +71,31 @@ final class Bench implements AutoCloseable {
         return mismatches;
     }
 
-    void openAccounts() {
+    Population population() {
+        return population;
+    }
+
+    /** What each step so far has measured. */
+    List<Tally> tallies() {
+        return tallies;
+    }
+
+    void openAccounts(boolean merchantsToo) {
         for (int builtIn = population.fees(); builtIn < population.size(); builtIn++) {
             population.found(builtIn,
                     ask(Request.get("/v1/accounts/" + population.id(builtIn))).required("balance").longValue());
         }
-        sweep("accounts opened", ACCOUNT_BATCH, OPENING_AT_ONCE, account -> !population.isBuiltIn(account),
+        sweep("accounts opened", ACCOUNT_BATCH, OPENING_AT_ONCE,
+                account -> merchantsToo ? !population.isBuiltIn(account) : population.isCustomer(account),
                 (sender, account, done) -> {
                     String json = "{\"id\":\"" + population.id(account) + "\",\"kind\":\""
                             + (population.isCustomer(account) ? "customer" : "merchant")
                             + "\",\"currency\":\"" + workload.currency() + "\",\"opening_balance\":"
                             + population.opening(account) + "}";
                     sender.post("/v1/accounts", null, json, answer -> {
-                        if (answer.status() != 201) mismatches.add("expected a new account " + json, answer);
+                        if (answer.status() != 201 || !answer.body().id.equals(population.id(account))) {
+                            mismatches.add("expected a new account " + json, answer);
+                        }
                         done.run();
                     });
                 });
@@ -100,6 +115,7 @@ final class Bench implements AutoCloseable {
             timer.scheduleAtFixedRate(() -> showProgress(step, startNanos), 1, 1, TimeUnit.SECONDS);
             Tally total = new Tally(0, 0);
             runs.forEach(run -> total.add(run.join()));
+            tallies.add(total);
             return StepReport.of(step, total, before.join(), after.join());
         }
     }
@@ -121,14 +137,21 @@ final class Bench implements AutoCloseable {
         progress.flush();
     }
 
-    /** Checks every account that the load touched, and that a snapshot sums to zero. Returns how many it read. */
-    long checkBalances() {
+    /** Checks every customer that the load touched. Returns how many it read. */
+    long checkCustomers() {
+        return sweep("customers checked", 1, READING_AT_ONCE,
+                account -> population.isCustomer(account) && population.touched(account), balances::check);
+    }
+
+    /** Checks the other accounts that it touched, and that a snapshot sums to zero. Returns how many it read. */
+    long checkShared() {
         JsonNode totals = ask(Request.post("/v1/snapshots", new byte[0])).required("totals");
         if (!totals.valueStream().allMatch(total -> total.bigIntegerValue().signum() == 0)) {
             mismatches.add("expected a snapshot to sum to zero", totals);
         }
-        return sweep("balances checked", 1, READING_AT_ONCE,
-                account -> population.isBuiltIn(account) || population.touched(account),
+        return sweep("merchants checked", 1, READING_AT_ONCE,
+                account -> population.isBuiltIn(account)
+                        || (!population.isCustomer(account) && population.touched(account)),
                 balances::check);
     }
 
@@ -147,7 +170,7 @@ final class Bench implements AutoCloseable {
         try (Progress count = new Progress(progress, what)) {
             int parts = clients.size();
             IntStream.range(0, parts)
-                    .mapToObj(part -> new Sweep(new Sender(clients.get(part), signer, batch, workload.linger()),
+                    .mapToObj(part -> new Sweep(new Sender(clients.get(part), signer, batch, workload.linger(), true),
                             IntStream.iterate(part, account -> account < population.size(), account -> account + parts)
                                     .filter(wanted)
                                     .takeWhile(_ -> mismatches.count() < Mismatches.ENOUGH).iterator(),

@@ -38,8 +38,17 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--shared", description = "Others write to the cluster too, so don't check its fee and dispute balances.")
     private boolean shared;
 
-    @Option(names = "--start-at", paramLabel = "TIME", description = "Open the accounts, then wait for this RFC 3339 time, to start with other machines.")
+    @Option(names = "--start-at", paramLabel = "TIME", description = "Open the accounts, then wait for this RFC 3339 time.")
     private @Nullable Instant startAt;
+
+    @Option(names = "--run", paramLabel = "NAME", description = "A new name, under which several generators start together and share their merchants.")
+    private @Nullable String run;
+
+    @Option(names = "--generators", paramLabel = "N", description = "How many take part in --run. Give all the same load; each offers it. Default: 1")
+    private int generators = 1;
+
+    @Option(names = "--generator", paramLabel = "I", description = "Which this one is, from 0. Number 0 checks the shared balances and reports for all.")
+    private int generator;
 
     @Option(names = "--other-calls", description = "Afterwards, time each other call of the API, one at a time.")
     private boolean otherCalls;
@@ -54,24 +63,71 @@ public final class BenchCommand implements Callable<Integer> {
         load.validate();
         LoadOptions.require(!targetOptions.kills() || (!load.search && load.steps().size() == 1),
                 "--kill-node needs a run of one step");
+        Team.Seat seat = seat();
         try (Target target = targetOptions.open();
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
                                 load.pipeline),
-                        new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared,
+                        new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared, run,
                         output.err())) {
-            bench.openAccounts();
-            if (startAt != null) Thread.sleep(Duration.between(Instant.now(), startAt));
+            bench.openAccounts(generator == 0);
+            Team team = null;
+            if (seat != null) {
+                team = new Team(seat, new Noticeboard(target.client().build(), seat.run(), load.workload().currency()));
+                sleepUntil(team.agreeOnStart(load.workload().merchants() + " merchants and " + load.steps()));
+            }
+            if (startAt != null) sleepUntil(startAt);
             Integer highest = null;
             if (load.search) highest = search(bench, load.steps().getFirst());
             else
                 load.steps().forEach(step -> offer(bench, step, target.midway()));
-            long checked = bench.checkBalances();
+            long checked = bench.checkCustomers();
+            if (team != null && generator > 0) {
+                team.handIn(new Team.Share(bench.tallies().stream().map(Tally::written).toList(),
+                        bench.population().sharedChanges(), checked, bench.mismatches().written()));
+            } else {
+                if (team != null) checked += addUp(bench, team.collect());
+                checked += bench.checkShared();
+            }
             Result result = new Result(reports, highest, otherCalls ? bench.timeOtherCalls() : List.of(), checked,
                     bench.mismatches().wrong(), bench.mismatches().first(), bench.mismatches().givenUp());
             output.print(result, () -> print(result));
             return bench.mismatches().count() == 0 ? 0 : 1;
         }
+    }
+
+    private Team.@Nullable Seat seat() {
+        LoadOptions.within("--generators", generators, 1, 10_000);
+        LoadOptions.within("--generator", generator, 0, generators - 1);
+        if (run == null) {
+            LoadOptions.require(generators == 1, "--generators needs --run");
+            return null;
+        }
+        LoadOptions.require(run.matches("[A-Za-z0-9][A-Za-z0-9_-]{0,31}"),
+                "--run has up to 32 letters, digits, - and _");
+        LoadOptions.require(targetOptions.namesCluster() && !load.search,
+                "--run needs a named cluster, and no --search");
+        return new Team.Seat(run, generator, generators);
+    }
+
+    private static void sleepUntil(Instant time) throws InterruptedException {
+        Thread.sleep(Duration.between(Instant.now(), time));
+    }
+
+    /** Makes the books and the reports those of the whole team. Returns how many balances the others checked. */
+    private long addUp(Bench bench, List<Team.Share> others) {
+        bench.population().complete(others.stream().map(Team.Share::changes).toList());
+        others.forEach(other -> bench.mismatches().add(other.mismatches()));
+        for (int i = 0; i < reports.size(); i++) {
+            Tally total = bench.tallies().get(i);
+            for (Team.Share other : others) {
+                if (i < other.steps().size()) total.add(Tally.read(other.steps().get(i)));
+            }
+            Step step = load.steps().get(i);
+            reports.set(i, StepReport.of(step.at(step.rate() * generators, step.warmUp(), step.measured()), total,
+                    CpuTime.UNKNOWN, CpuTime.UNKNOWN));
+        }
+        return others.stream().mapToLong(Team.Share::balancesChecked).sum();
     }
 
     private int search(Bench bench, Step first) {

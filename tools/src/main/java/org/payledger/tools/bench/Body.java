@@ -29,7 +29,7 @@ final class Body {
     long refunded = ABSENT;
     long disputed = ABSENT;
     long balance = ABSENT;
-    final List<Entry> entries = new ArrayList<>(4);
+    List<Entry> entries = List.of();
 
     /** Reads the object whose opening brace is the current token. */
     static Body read(JsonParser json) {
@@ -50,6 +50,7 @@ final class Body {
                 case "amount_disputed" -> body.disputed = json.getLongValue();
                 case "balance" -> body.balance = json.getLongValue();
                 case "entries" -> {
+                    body.entries = new ArrayList<>(4);
                     while (json.nextToken() == JsonToken.START_OBJECT) {
                         body.entries.add(entry(json));
                     }

@@ -10,6 +10,8 @@ import java.util.Optional;
  * @param servers empty unless every node is alive on this machine
  */
 record CpuTime(Optional<Duration> servers, Optional<Duration> generator) {
+    static final CpuTime UNKNOWN = new CpuTime(Optional.empty(), Optional.empty());
+
     static CpuTime of(List<ProcessHandle> servers) {
         return new CpuTime(
                 servers.stream().map(CpuTime::used).reduce((sum, next) -> sum.flatMap(time -> next.map(time::plus)))

@@ -49,6 +49,9 @@ final class LoadOptions {
     @Option(names = "--tagged", description = "Start each key with {payer}.")
     private boolean tagged;
 
+    @Option(names = "--minimal", description = "Ask for only the id of what each write has made.")
+    private boolean minimal;
+
     @Option(names = "--customers", paramLabel = "N", description = "Default: 1000000. Each takes 32 bytes of memory.")
     private int customers = 1_000_000;
 
@@ -98,7 +101,7 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, batch,
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, minimal, batch,
                 Duration.ofMillis(lingerMillis));
     }
 

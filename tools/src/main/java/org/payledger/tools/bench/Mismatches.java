@@ -12,6 +12,8 @@ final class Mismatches {
     /** More would say nothing new. */
     static final int ENOUGH = 10;
 
+    record Written(long wrong, long givenUp, List<String> first) {}
+
     private final List<String> first = new ArrayList<>();
     private long wrong;
     private long givenUp;
@@ -19,6 +21,17 @@ final class Mismatches {
     synchronized void add(String what, Object answer) {
         if (answer instanceof Answer last && Response.retryable(last.status())) givenUp++;
         else if (wrong++ < ENOUGH) first.add(what + ", but got " + answer);
+    }
+
+    synchronized Written written() {
+        return new Written(wrong, givenUp, first());
+    }
+
+    /** Adds those of another generator. */
+    synchronized void add(Written other) {
+        wrong += other.wrong();
+        givenUp += other.givenUp();
+        other.first().stream().limit(Math.max(0, ENOUGH - first.size())).forEach(first::add);
     }
 
     synchronized long wrong() {

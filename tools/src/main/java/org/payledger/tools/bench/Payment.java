@@ -15,9 +15,10 @@ final class Payment {
     final long amount;
     final long fee;
     String id = "";
-    /** Hashes of the first answer, which a replay must repeat. */
+    /** A hash of the first answer, which a replay must repeat. */
     int bytesDigest;
-    int createdDigest;
+    /** A hash of the time in the first answer that had one, or 0. */
+    private int createdDigest;
     List<Fact> fate = List.of();
     int factsSent;
     int factsAcknowledged;
@@ -42,6 +43,7 @@ final class Payment {
     /** Whether the body is this payment, exactly as the first {@code facts} of its fate leave it. */
     boolean matches(Body body, int facts, String customerId, String merchantId, String currency) {
         Standing standing = standing(facts);
+        if (createdDigest == 0) createdDigest = body.created.hashCode();
         return !id.isEmpty() && id.equals(body.id) && customerId.equals(body.from) && merchantId.equals(body.to)
                 && amount == body.amount && fee == body.fee && currency.equals(body.currency)
                 && !body.created.isEmpty() && createdDigest == body.created.hashCode()

@@ -1,12 +1,16 @@
 package org.payledger.tools.bench;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A run's accounts, by number: the customers, then the merchants, then the fee and dispute accounts. Their ids share a
- * random prefix, so that runs and machines never use each other's accounts.
+ * A run's accounts, by number: the customers, then the merchants, then the fee and dispute accounts. The customers' ids
+ * share a random prefix, so that no other generator uses them. So do the merchants', unless a team shares them.
  */
 final class Population {
     /** Enough for no payment ever to be refused. */
@@ -15,21 +19,26 @@ final class Population {
 
     private final Workload workload;
     private final String prefix = Integer.toString(PREFIXES + ThreadLocalRandom.current().nextInt(35 * PREFIXES), 36);
-    private final double[] cumulativeWeights;
+    private final String customerPrefix = prefix + "-c";
+    private final String[] sharedIds;
+    private final Zipf popularity;
     private final Books customerBooks;
     private final Books sharedBooks;
     private final long[] builtInOpening = new long[2];
+    /** Whether other generators have paid the merchants amounts that are not in these books. */
+    private volatile boolean partial;
 
-    Population(Workload workload, int loops) {
+    /** @param run the name under which a team shares its merchants */
+    Population(Workload workload, int loops, @Nullable String run) {
         this.workload = workload;
         customerBooks = new Books(workload.customers(), 1);
         sharedBooks = new Books(workload.merchants() + builtInOpening.length, loops);
-        cumulativeWeights = new double[workload.merchants()];
-        double sum = 0;
-        for (int rank = 0; rank < cumulativeWeights.length; rank++) {
-            sum += 1.0 / (rank + 1);
-            cumulativeWeights[rank] = sum;
-        }
+        popularity = new Zipf(workload.merchants());
+        partial = run != null;
+        sharedIds = new String[size() - workload.customers()];
+        Arrays.setAll(sharedIds, merchant -> Objects.requireNonNullElse(run, prefix) + "-m" + merchant);
+        sharedIds[fees() - workload.customers()] = "fees:" + workload.currency();
+        sharedIds[disputes() - workload.customers()] = "disputes:" + workload.currency();
     }
 
     boolean isCustomer(int account) {
@@ -61,18 +70,12 @@ final class Population {
         return workload.customers() + switch (workload.spread()) {
             case ONE -> 0;
             case UNIFORM -> random.nextInt(workload.merchants());
-            case ZIPF -> {
-                int found = Arrays.binarySearch(cumulativeWeights,
-                        random.nextDouble(cumulativeWeights[workload.merchants() - 1]));
-                yield found >= 0 ? found : -found - 1;
-            }
+            case ZIPF -> popularity.draw(random);
         };
     }
 
     String id(int account) {
-        if (isCustomer(account)) return prefix + "-c" + account;
-        if (!isBuiltIn(account)) return prefix + "-m" + (account - workload.customers());
-        return (account == fees() ? "fees:" : "disputes:") + workload.currency();
+        return isCustomer(account) ? customerPrefix + account : sharedIds[index(account)];
     }
 
     long opening(int account) {
@@ -101,10 +104,31 @@ final class Population {
         return books(account).beginRead(index(account));
     }
 
-    /** The balances that a read may show, if it began at {@code start} and has just ended. */
+    /**
+     * The balances that a read may show, if it began at {@code start} and has just ended. A generator takes from a
+     * shared account only what it has put in, so the others can raise its balance but never lower it.
+     */
     Books.Range endRead(int account, Books.Start start) {
         Books.Range change = books(account).endRead(index(account), start);
-        return new Books.Range(Math.max(0, opening(account) + change.least()), opening(account) + change.most());
+        return new Books.Range(Math.max(0, opening(account) + change.least()),
+                partial && !isCustomer(account) ? Long.MAX_VALUE : opening(account) + change.most());
+    }
+
+    /** What was acknowledged for each account that is not a customer's. */
+    List<Long> sharedChanges() {
+        return IntStream.range(0, sharedIds.length).mapToObj(sharedBooks::beginRead)
+                .map(total -> total.credits() - total.debits()).toList();
+    }
+
+    /** Books the {@link #sharedChanges} of all other generators. Call it while no loop is sending. */
+    void complete(List<List<Long>> others) {
+        for (List<Long> changes : others) {
+            for (int account = 0; account < sharedIds.length; account++) {
+                sharedBooks.sent(0, account, changes.get(account));
+                sharedBooks.acknowledged(0, account, changes.get(account));
+            }
+        }
+        partial = false;
     }
 
     private Books books(int account) {

@@ -26,23 +26,27 @@ final class Sender {
 
     private record Item<T>(T content, Consumer<Answer> done, long giveUpNanos, boolean resent) {}
 
+    private record Write(String path, @Nullable String key, String json) {}
+
     private final LoadClient client;
     private final Notifications signer;
     private final int batchSize;
     private final long lingerMillis;
-    private final Batcher<String> requests;
+    private final boolean minimal;
+    private final Batcher<Write> requests;
     private final Batcher<Event> notifications;
     private final List<Runnable> reads = new ArrayList<>();
+    private final StringBuilder text = new StringBuilder();
     private @Nullable Future<?> departure;
     private long resends;
 
-    Sender(LoadClient client, Notifications signer, int batchSize, Duration linger) {
+    Sender(LoadClient client, Notifications signer, int batchSize, Duration linger, boolean minimal) {
+        this.minimal = minimal;
         this.client = client;
         this.signer = signer;
         this.batchSize = batchSize;
         lingerMillis = linger.toMillis();
-        requests = new Batcher<>(items -> Request.post("/v1/batch",
-                ("{\"requests\":[" + String.join(",", items) + "]}").getBytes(ISO_8859_1)));
+        requests = new Batcher<>(items -> write(Request.post("/v1/batch", envelope(items))));
         notifications = new Batcher<>(signer::batch);
     }
 
@@ -67,12 +71,10 @@ final class Sender {
 
     void post(String path, @Nullable String key, String json, Consumer<Answer> done) {
         if (batchSize > 1) {
-            requests.add(key == null
-                    ? "{\"path\":\"" + path + "\",\"body\":" + json + "}"
-                    : "{\"path\":\"" + path + "\",\"key\":\"" + key + "\",\"body\":" + json + "}", done);
+            requests.add(new Write(path, key, json), done);
         } else {
             byte[] body = json.getBytes(ISO_8859_1);
-            single(key == null ? Request.post(path, body) : Request.keyed(path, key, body), done);
+            single(write(key == null ? Request.post(path, body) : Request.keyed(path, key, body)), done);
         }
     }
 
@@ -80,6 +82,22 @@ final class Sender {
         if (batchSize > 1) notifications.add(event, done);
         else
             single(signer.single(event), done);
+    }
+
+    private Request write(Request request) {
+        return minimal ? request.withHeader("Prefer", "return=minimal") : request;
+    }
+
+    private byte[] envelope(List<Write> writes) {
+        text.setLength(0);
+        text.append("{\"requests\":[");
+        for (Write write : writes) {
+            text.append("{\"path\":\"").append(write.path());
+            if (write.key() != null) text.append("\",\"key\":\"").append(write.key());
+            text.append("\",\"body\":").append(write.json()).append("},");
+        }
+        text.setCharAt(text.length() - 1, ']');
+        return text.append('}').toString().getBytes(ISO_8859_1);
     }
 
     private void single(Request request, Consumer<Answer> done) {

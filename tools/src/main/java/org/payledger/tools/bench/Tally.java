@@ -1,5 +1,8 @@
 package org.payledger.tools.bench;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.EnumMap;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -7,6 +10,9 @@ import org.HdrHistogram.Histogram;
 /** What one loop measured during one step; or, added up, all loops. Latencies are in microseconds. */
 final class Tally {
     private static final int DIGITS = 3;
+
+    /** A tally as text, with each histogram whole, so that percentiles can be taken over several generators. */
+    record Written(Map<Kind, String> latencies, long payments, long unsent, long resends) {}
 
     private final long fromNanos;
     private final long untilNanos;
@@ -43,6 +49,26 @@ final class Tally {
         Histogram all = new Histogram(DIGITS);
         latencies.values().forEach(all::add);
         return all;
+    }
+
+    Written written() {
+        Map<Kind, String> texts = new EnumMap<>(Kind.class);
+        latencies.forEach((kind, histogram) -> {
+            ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            int length = histogram.encodeIntoByteBuffer(bytes);
+            texts.put(kind, Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length)));
+        });
+        return new Written(texts, payments, unsent, resends);
+    }
+
+    static Tally read(Written written) {
+        Tally tally = new Tally(0, 0);
+        written.latencies().forEach((kind, text) -> tally.latencies.put(kind,
+                Histogram.decodeFromByteBuffer(ByteBuffer.wrap(Base64.getDecoder().decode(text)), 0)));
+        tally.payments = written.payments();
+        tally.unsent = written.unsent();
+        tally.resends = written.resends();
+        return tally;
     }
 
     void add(Tally other) {

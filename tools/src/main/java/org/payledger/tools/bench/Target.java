@@ -3,6 +3,9 @@ package org.payledger.tools.bench;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import org.payledger.client.ClientBuilder;
+import org.payledger.client.LedgerClient;
 import org.payledger.tools.load.LoadSettings;
 
 /**
@@ -16,6 +19,12 @@ record Target(LoadSettings settings, String webhookSecret, List<ProcessHandle> s
         Closeable cleanUp)
         implements
             Closeable {
+    ClientBuilder client() {
+        ClientBuilder builder = LedgerClient.builder(settings.urls(), Objects.requireNonNull(settings.apiKey()))
+                .webhookSecret(webhookSecret).timeout(Sender.PATIENCE);
+        return settings.trusted() == null ? builder : builder.trust(settings.trusted());
+    }
+
     @Override
     public void close() throws IOException {
         cleanUp.close();

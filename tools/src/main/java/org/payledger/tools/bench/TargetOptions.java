@@ -36,6 +36,10 @@ final class TargetOptions {
     @Mixin
     private ClusterOptions named;
 
+    boolean namesCluster() {
+        return named.given();
+    }
+
     boolean kills() {
         return killed != null;
     }

@@ -108,9 +108,8 @@ final class Traffic {
         sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
             payment.id = answer.body().id;
             payment.bytesDigest = answer.digest();
-            payment.createdDigest = answer.body().created.hashCode();
             if (isFirstSuccess(answer)
-                    && payment.matches(answer.body(), 0, customerId, merchantId, workload.currency())) {
+                    && isMade(payment, answer.body(), customerId, merchantId)) {
                 book(payment, NOTHING, split, true);
                 if (!workload.paymentsAlone()) follow(payment);
             } else {
@@ -118,6 +117,13 @@ final class Traffic {
             }
             meter.answered(kind, dueNanos);
         });
+    }
+
+    /** A minimal answer has only the id. The look-ups and the balances then show what was made. */
+    private boolean isMade(Payment payment, Body body, String customerId, String merchantId) {
+        return workload.minimal()
+                ? !body.id.isEmpty() && body.id.equals(payment.id)
+                : payment.matches(body, 0, customerId, merchantId, workload.currency());
     }
 
     private static boolean isFirstSuccess(Answer answer) {
@@ -190,7 +196,7 @@ final class Traffic {
         meter.sent(Kind.RETRY);
         sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
             if (answer.status() != 201 || !answer.replayed() || answer.digest() != payment.bytesDigest
-                    || !payment.matches(answer.body(), 0, customerId, merchantId, workload.currency())) {
+                    || !isMade(payment, answer.body(), customerId, merchantId)) {
                 mismatches.add("expected an exact replay of " + payment, answer);
             }
             meter.answered(Kind.RETRY, dueNanos);
@@ -243,8 +249,8 @@ final class Traffic {
         meter.sent(kind);
         sender.post("/v1/transfers", newKey(population.id(account)), json, answer -> {
             Body body = answer.body();
-            if (isFirstSuccess(answer) && from.equals(body.from) && to.equals(body.to)
-                    && body.amount == Math.abs(change)) {
+            if (isFirstSuccess(answer) && !body.id.isEmpty() && (workload.minimal()
+                    || (from.equals(body.from) && to.equals(body.to) && body.amount == Math.abs(change)))) {
                 book(account, change, true);
             } else {
                 mismatches.add("expected a new transfer " + json, answer);

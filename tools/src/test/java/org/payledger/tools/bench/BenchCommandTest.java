@@ -9,6 +9,8 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,31 @@ class BenchCommandTest {
                 .contains("payment", "customer_read", "merchant_read", "look_up");
         assertThat(run.json().path("balances_checked").longValue()).isGreaterThan(100);
         assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void generatorsShareTheirMerchantsAndTheFirstChecksAndReportsForAll() throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.create(dir.resolve("cluster"), 1, 2, 0).startAll();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            String team = SMALL + " --minimal --threads 1 --flash-sale 50 --run sale --generators 2 --dir "
+                    + cluster.root();
+            CompletableFuture<Run> second = CompletableFuture
+                    .supplyAsync(() -> bench(new StringWriter(), team + " --batch 20 --generator 1"), threads);
+            Run first = bench(new StringWriter(), team);
+            assertThat(first.exit()).as(first.out()).isZero();
+            assertThat(second.join().exit()).as(second.join().out()).isZero();
+            long paid = LedgerClient.builder(cluster.urls(), cluster.apiKey()).build().paymentsTo("sale-m0", null, null)
+                    .stream().map(payment -> payment.customer().split("-", -1)[0]).distinct().count();
+            assertThat(paid).as("generators that paid the busiest merchant").isEqualTo(2);
+            assertThat(first.json().at("/steps/0/latencies/0/count").longValue())
+                    .isGreaterThan(second.join().json().at("/steps/0/latencies/0/count").longValue() + 300);
+
+            StringWriter err = new StringWriter();
+            assertThat(bench(err, team).exit()).isNotZero();
+            assertThat(err.toString()).contains("give a new --run");
+        } finally {
+            cluster.destroy();
+        }
     }
 
     @Test
