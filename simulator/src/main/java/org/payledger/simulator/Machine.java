@@ -11,8 +11,9 @@ import org.payledger.simulator.disk.SimulatedDisk;
 
 /** A machine with its clocks, a disk, a file system in memory, and at most one process. Its number is its address. */
 public final class Machine {
-    private static final long START_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH,
-            Instant.parse("2027-01-01T00:00:00Z"));
+    /** The date at which every simulation begins. */
+    public static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+    private static final long START_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, START);
 
     private final int number;
     private final Scheduler scheduler;

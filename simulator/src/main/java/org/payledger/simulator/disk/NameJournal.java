@@ -62,7 +62,10 @@ final class NameJournal {
     }
 
     private static boolean touches(List<Edit> change, Set<Inode.Directory> directories) {
-        return change.stream().anyMatch(edit -> directories.contains(edit.directory()));
+        for (Edit edit : change) {
+            if (directories.contains(edit.directory())) return true;
+        }
+        return false;
     }
 
     private static void persist(List<Edit> change) {

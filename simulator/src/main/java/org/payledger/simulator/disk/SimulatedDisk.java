@@ -140,8 +140,9 @@ public final class SimulatedDisk {
     Inode find(Path path) {
         beforeRead();
         Inode inode = top;
-        for (Path name : path.toAbsolutePath().normalize()) {
-            inode = inode instanceof Inode.Directory directory ? directory.entries.get(name.toString()) : null;
+        for (String name : path.toAbsolutePath().normalize().toString().split("/", -1)) {
+            if (name.isEmpty()) continue;
+            inode = inode instanceof Inode.Directory directory ? directory.entries.get(name) : null;
         }
         return inode;
     }

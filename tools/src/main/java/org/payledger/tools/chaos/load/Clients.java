@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +24,6 @@ import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
-import org.payledger.tools.chaos.history.Views.Created;
 import org.payledger.tools.chaos.history.Views.Transaction;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
@@ -152,18 +150,7 @@ public final class Clients implements AutoCloseable {
 
     /** Sends every key and body once more, reads every account, payment, hold and exception, and returns the whole feed. */
     public List<List<Transaction>> readBack(Duration patience) throws InterruptedException, TimeoutException {
-        Set<Operation> operations = new HashSet<>();
-        for (Exchange exchange : recorder.exchanges()) {
-            Operation operation = exchange.operation();
-            if (operation instanceof OpenAccount open) operations.add(new Operation.ReadAccount(open.id(), null));
-            if (!(operation instanceof Operation.Keyed) || exchange.reply().unknown()) continue;
-            operations.add(operation);
-            if (!exchange.reply().succeeded()) continue;
-            String id = exchange.reply().as(Created.class).id();
-            if (operation instanceof Operation.Pay || operation instanceof Operation.Capture)
-                operations.add(new Operation.ReadPayment(id));
-            if (operation instanceof Operation.PlaceHold) operations.add(new Operation.ReadHold(id));
-        }
+        Set<Operation> operations = Readers.lastRequests(recorder.exchanges());
         Iterator<Operation> work = operations.iterator();
         for (HttpCaller caller : callers) {
             caller.loop().submit(() -> IntStream.range(0, READ_BACK_IN_FLIGHT).forEach(_ -> sendNext(caller, work)))

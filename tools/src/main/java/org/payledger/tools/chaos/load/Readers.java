@@ -6,7 +6,10 @@ import static org.payledger.tools.chaos.history.Views.JSON;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -14,9 +17,11 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.Balance;
 import org.payledger.tools.chaos.history.Views.OpenException;
 import org.payledger.tools.chaos.history.Views.Snapshot;
@@ -65,6 +70,24 @@ public final class Readers {
         this.people = people;
         this.recorder = recorder;
         this.fullPage = fullPage;
+    }
+
+    /** Every key and body once more, and a read of every account, payment and hold. */
+    public static Set<Operation> lastRequests(Collection<Exchange> exchanges) {
+        Set<Operation> operations = new LinkedHashSet<>();
+        for (Exchange exchange : exchanges) {
+            Operation operation = exchange.operation();
+            if (operation instanceof Operation.OpenAccount open)
+                operations.add(new Operation.ReadAccount(open.id(), null));
+            if (!(operation instanceof Operation.Keyed) || exchange.reply().unknown()) continue;
+            operations.add(operation);
+            if (!exchange.reply().succeeded()) continue;
+            String id = exchange.reply().as(Views.Created.class).id();
+            if (operation instanceof Operation.Pay || operation instanceof Operation.Capture)
+                operations.add(new Operation.ReadPayment(id));
+            if (operation instanceof Operation.PlaceHold) operations.add(new Operation.ReadHold(id));
+        }
+        return operations;
     }
 
     CompletableFuture<Integer> partitions() {

@@ -1,0 +1,151 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.runtime.Loop;
+import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.Write;
+import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.load.Caller;
+import org.payledger.tools.chaos.load.Recorder;
+
+/**
+ * Callers that do as the manual says: they send the same request again, to any node, until it has a final answer. They
+ * reach every node, also one that is cut off from the rest, and some give up on an attempt that is about to succeed.
+ */
+final class Callers implements Caller {
+    private static final Reply REFUSED = Reply.none("the connection was refused");
+    private static final Reply TIMED_OUT = Reply.none("timed out");
+
+    private final class Call {
+        final Operation operation;
+        final Consumer<Reply> done;
+        final long due = recorder.now();
+        int attempts;
+
+        Call(Operation operation, Consumer<Reply> done) {
+            this.operation = operation;
+            this.done = done;
+            open.add(this);
+        }
+    }
+
+    private final class Attempt {
+        final Call call;
+        final int node;
+        final long sent = recorder.now();
+        final Loop.Timer deadline;
+        boolean abandoned;
+
+        Attempt(Call call, int node) {
+            this.call = call;
+            this.node = node;
+            long patienceMillis = random.nextInt(8) == 0 ? random.nextLong(20) : 200L << Math.min(call.attempts, 5);
+            deadline = scheduler.after(Duration.ofMillis(patienceMillis), () -> end(TIMED_OUT));
+            call.attempts++;
+        }
+
+        void serve(Gateway gateway) {
+            new GatewayApi(gateway, () -> !abandoned).answer(call.operation).whenComplete((reply, failure) -> {
+                if (failure != null)
+                    cluster.diary.fail("Every request is answered or refused", "" + call.operation, failure);
+                else
+                    scheduler.after(travelNanos(), () -> end(reply));
+            });
+        }
+
+        /** An answer that comes too late for its caller is evidence all the same. */
+        void end(Reply reply) {
+            recorder.exchanges().add(new Exchange(call.operation, node, call.due, sent, recorder.now(), reply));
+            scheduler.record(Arrays.hashCode(reply.body()));
+            if (abandoned) return;
+            abandoned = true;
+            deadline.cancel();
+            if (reply.unknown()) {
+                long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
+                scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
+                return;
+            }
+            if (reply.replayed() && call.attempts > 1) cluster.diary.reached.add(Rare.REPLAY_OF_AN_UNKNOWN);
+            if (reply.status() == 202 && cluster.map().moving() != null)
+                cluster.diary.reached.add(Rare.FACT_PARKED_DURING_A_MOVE);
+            open.remove(call);
+            call.done.accept(reply);
+        }
+    }
+
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final Recorder recorder;
+    private final RandomGenerator random;
+    private final Set<Call> open = new LinkedHashSet<>();
+    private int stepsToCome;
+
+    Callers(Cluster cluster, Recorder recorder) {
+        this.cluster = cluster;
+        this.recorder = recorder;
+        scheduler = cluster.scheduler;
+        random = scheduler.random().split();
+    }
+
+    @Override
+    public void send(Operation operation, Consumer<Reply> done) {
+        attempt(List.of(new Call(operation, done)));
+    }
+
+    @Override
+    public void sendBatch(List<? extends Write> writes, Consumer<Reply> eachDone) {
+        attempt(writes.stream().map(write -> new Call(write, eachDone)).toList());
+    }
+
+    @Override
+    public void later(long millis, Runnable step) {
+        stepsToCome++;
+        scheduler.after(Duration.ofMillis(millis), () -> {
+            stepsToCome--;
+            step.run();
+        });
+    }
+
+    CompletableFuture<Reply> call(Operation operation) {
+        var reply = new CompletableFuture<Reply>();
+        send(operation, reply::complete);
+        return reply;
+    }
+
+    void awaitAnswers() {
+        try {
+            cluster.demand("every answer", () -> open.isEmpty() && stepsToCome == 0);
+        } catch (AssertionError e) {
+            open.stream().limit(3)
+                    .forEach(call -> e.addSuppressed(new AssertionError("unanswered: " + call.operation)));
+            throw e;
+        }
+    }
+
+    private void attempt(List<Call> calls) {
+        List<Integer> ids = cluster.ids();
+        int id = ids.get(random.nextInt(ids.size()));
+        List<Attempt> attempts = calls.stream().map(call -> new Attempt(call, id)).toList();
+        scheduler.after(travelNanos(), () -> {
+            NodeProcess node = cluster.up(id);
+            if (node == null) attempts.forEach(attempt -> attempt.end(REFUSED));
+            else
+                node.enter(random, gateway -> attempts.forEach(attempt -> attempt.serve(gateway)));
+        });
+    }
+
+    /** Now and then a request is held up for so long that its retries overtake it. */
+    private long travelNanos() {
+        return 1 + random.nextLong(random.nextInt(200) == 0 ? 1_000_000_000 : 300_000);
+    }
+}

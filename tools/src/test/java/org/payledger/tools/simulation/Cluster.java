@@ -1,0 +1,188 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.net.Address;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Member;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.Scheduler;
+import org.payledger.simulator.SimulatedProcess;
+import org.payledger.simulator.Simulation;
+import org.payledger.simulator.disk.SimulatedDisk;
+
+/** The nodes of one run. Node N is on machine N. */
+final class Cluster {
+    private static final long DAY_MICROS = 86_400_000_000L;
+
+    final Simulation simulation;
+    final Scheduler scheduler;
+    final Plan plan;
+    final Diary diary;
+    final Invariants invariants;
+
+    private final RandomGenerator random;
+    /** The map that each node was installed with. */
+    private final NavigableMap<Integer, ClusterMap> installed = new TreeMap<>();
+    private final Map<Integer, NodeProcess> processes = new TreeMap<>();
+
+    Cluster(Simulation simulation, Plan plan, Diary diary) {
+        this.simulation = simulation;
+        this.plan = plan;
+        this.diary = diary;
+        scheduler = simulation.scheduler();
+        random = scheduler.random().split();
+        invariants = new Invariants(this);
+        var rules = new LedgerRules(random.nextLong(), DAY_MICROS, 30 * DAY_MICROS, LedgerRules.FOR_EVER,
+                plan.idleAfter().toNanos() / 1000);
+        SlotMap slots = SlotMap.even(plan.shards());
+        ClusterMap map = new ClusterMap(ClusterMap.FORMAT, "simulated", 1, plan.replicas(), rules, slots, slots, null,
+                List.of(), ClusterMap.empty(plan.replicas(), rules, slots, slots).placements());
+        for (int id = 0; id < plan.nodes(); id++)
+            map = adding(map, id, null);
+        map = map.founded();
+        for (int id = 0; id < plan.nodes(); id++)
+            install(id, map, true);
+    }
+
+    static String urlOf(int name) {
+        return "http://node-" + name + ".invalid:1";
+    }
+
+    ClusterMap adding(ClusterMap map, int name, @Nullable Integer replaces) {
+        return map.adding(urlOf(name), Address.parse("node-" + name + ".invalid:2"),
+                plan.zones() == 0 ? "" : "zone-" + name % plan.zones(), replaces);
+    }
+
+    void install(int id, ClusterMap map, boolean founder) {
+        installed.put(id, map);
+        try {
+            NodeProcess.install(id, machine(id), map, founder, random);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Gives a stopped node a new, sound disk with nothing but its configuration. */
+    void erase(int id) {
+        SimulatedDisk disk = machine(id).disk();
+        disk.erase();
+        disk.remount();
+        disk.setFull(false);
+        disk.failWrites(_ -> false);
+        install(id, Objects.requireNonNull(installed.get(id)), false);
+    }
+
+    List<Integer> ids() {
+        return List.copyOf(installed.keySet());
+    }
+
+    Machine machine(int id) {
+        return simulation.machine(id);
+    }
+
+    /** Starts a node, unless it runs already. */
+    void start(int id) {
+        Machine machine = machine(id);
+        if (machine.process() != null) return;
+        diary.note("node " + id + " starts");
+        SimulatedProcess process = machine.start(random.nextInt(1, plan.mostLoops() + 1));
+        try {
+            var started = new NodeProcess(id, machine, process, plan, scheduler.random().split());
+            processes.put(id, started);
+            invariants.watch(started);
+        } catch (IOException e) {
+            diary.note("node " + id + " cannot start: " + e);
+            machine.kill();
+        }
+    }
+
+    /** Null unless the node is running. */
+    @Nullable
+    NodeProcess up(int id) {
+        NodeProcess node = processes.get(id);
+        return node != null && node.isUp() ? node : null;
+    }
+
+    List<NodeProcess> running() {
+        return processes.values().stream().filter(NodeProcess::isUp).toList();
+    }
+
+    Optional<ReplicaStatus> status(int id, int shard) {
+        return Optional.ofNullable(up(id)).map(node -> node.status(shard));
+    }
+
+    /** The latest map that any node has seen. */
+    ClusterMap map() {
+        return Stream.concat(installed.values().stream(), processes.values().stream().map(NodeProcess::map))
+                .max(Comparator.comparingLong(ClusterMap::version)).orElseThrow();
+    }
+
+    List<Integer> leadersOf(int shard) {
+        return ids().stream()
+                .filter(id -> status(id, shard).filter(status -> status.phase() == Phase.LEADING).isPresent()).toList();
+    }
+
+    /** Whether every node serves, every replica is a voter that has caught up, and nothing is being moved. */
+    boolean isWell() {
+        ClusterMap map = map();
+        return map.isSettled()
+                && map.present().stream().allMatch(member -> member.state() == Member.State.ACTIVE
+                        && Optional.ofNullable(up(member.id()))
+                                .filter(node -> node.isHealthy() && node.map().version() == map.version()).isPresent())
+                && IntStream.range(0, map.placements().size()).allMatch(shard -> isWell(shard, map.holdersOf(shard)));
+    }
+
+    /** Runs until something holds, looking every few milliseconds. Returns false if the time ran out first. */
+    boolean await(BooleanSupplier done, Duration limit) {
+        for (long end = scheduler.nowNanos() + limit.toNanos(); !done.getAsBoolean();) {
+            if (scheduler.nowNanos() > end) return false;
+            scheduler.runFor(Duration.ofMillis(20));
+        }
+        return true;
+    }
+
+    /** The same, for what must come about once the faults have stopped. */
+    void demand(String what, BooleanSupplier done) {
+        if (!await(done, Duration.ofMinutes(2))) {
+            throw new AssertionError("Progress is broken: waited for " + what + "\n" + this);
+        }
+    }
+
+    @Override
+    public String toString() {
+        ClusterMap map = map();
+        var text = new StringBuilder("map " + map.version() + " " + map.placements() + " moving " + map.moving());
+        for (Member member : map.members()) {
+            NodeProcess node = up(member.id());
+            text.append("\nnode " + member.id() + " " + member.state());
+            text.append(node == null ? " down" : " map " + node.map().version() + " healthy " + node.isHealthy());
+            if (node == null) continue;
+            node.hosts().forEach(host -> text.append("\n  shard " + host.number() + " " + host.replica().status()));
+        }
+        return text.toString();
+    }
+
+    private boolean isWell(int shard, List<Integer> holders) {
+        return leadersOf(shard).size() == 1
+                && holders.stream().allMatch(id -> status(id, shard).filter(ReplicaStatus::caughtUp)
+                        .filter(status -> status.members().equals(holders.stream().sorted().toList())).isPresent());
+    }
+}

@@ -1,0 +1,130 @@
+package org.payledger.tools.simulation;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
+import org.payledger.tools.simulation.Invariants.Excuse;
+
+/** Makes disks forget or change places. No promise covers the loss of a majority, so only a minority forgets at a time. */
+final class DiskAccidents {
+    private record Image(Snapshot disk, Snapshot memory, long wallMicros) {}
+
+    /** A machine that is put back to a younger image than this leaves no trace, and no protocol survives that. */
+    private static final Duration TRACELESS = Duration.ofSeconds(6);
+
+    private final Cluster cluster;
+    private final RandomGenerator random;
+    private final Map<Integer, List<Image>> images = new HashMap<>();
+    /** The nodes whose disks have forgotten, until the cluster is well again. */
+    private final Set<Integer> forgetful = new HashSet<>();
+    /** The nodes whose files may hold damage that nobody has noticed yet. They count as forgetful for good. */
+    private final Set<Integer> rotten = new HashSet<>();
+    private final Set<Integer> foreign = new HashSet<>();
+
+    DiskAccidents(Cluster cluster) {
+        this.cluster = cluster;
+        random = cluster.scheduler.random().split();
+    }
+
+    /** Takes an image of every running machine. */
+    void remember() {
+        if (foreign.isEmpty() && cluster.isWell()) forgetful.clear();
+        for (NodeProcess node : cluster.running()) {
+            Machine machine = node.machine;
+            if (foreign.contains(node.id)) continue;
+            images.computeIfAbsent(node.id, _ -> new ArrayList<>())
+                    .add(new Image(machine.disk().snapshot(), machine.memory().snapshot(), machine.wallMicros()));
+        }
+    }
+
+    boolean mayHideDamage() {
+        return !rotten.isEmpty();
+    }
+
+    /** Returns what brings the node back, or nothing if too many disks are in doubt already. */
+    Optional<Runnable> forget(int id, Fault how, int other) {
+        long inDoubt = Stream.of(forgetful, rotten, Set.of(id)).flatMap(Set::stream).distinct().count();
+        if (inDoubt > cluster.plan.replicas() / 2 || foreign.contains(id) || !images.containsKey(id))
+            return Optional.empty();
+        forgetful.add(id);
+        Machine machine = cluster.machine(id);
+        List<Image> old = images.get(id);
+        Image image = old.get(random.nextInt(old.size()));
+        if (random.nextInt(4) == 0) machine.losePower();
+        else if (how != Fault.ROT || random.nextBoolean()) machine.kill();
+        switch (how) {
+            case ROT -> rot(id);
+            case OLD_DISK -> machine.disk().restore(image.disk);
+            case RESTORED_MACHINE -> restore(machine, image);
+            case CLONED_DISK -> {
+                if (other != id && !foreign.contains(other) && !rotten.contains(other))
+                    return Optional.of(clone(id, other));
+            }
+            default -> cluster.erase(id);
+        }
+        return Optional.of(() -> cluster.start(id));
+    }
+
+    /** Two nodes start on each other's disks, and then on their own again. Call it on a cluster that is well. */
+    void swap(int one, int other) {
+        ClusterMap map = cluster.map();
+        // A node would rebuild a shard that the other's disk lacks, and so both would forget.
+        if (one == other || mayHideDamage() || !map.shardsOn(one).equals(map.shardsOn(other))) return;
+        for (int time = 0; time < 2; time++) {
+            Snapshot first = stopped(one).disk().snapshot();
+            cluster.machine(one).disk().restore(stopped(other).disk().snapshot());
+            cluster.machine(other).disk().restore(first);
+            cluster.start(one);
+            cluster.start(other);
+            if (time == 0) cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(2000)));
+        }
+        cluster.demand("a cluster that is well after a swap", cluster::isWell);
+    }
+
+    private Machine stopped(int id) {
+        cluster.invariants.excuse(id, Excuse.FOREIGN_DISK);
+        cluster.machine(id).kill();
+        return cluster.machine(id);
+    }
+
+    private void rot(int id) {
+        rotten.add(id);
+        cluster.invariants.excuse(id, Excuse.ROTTEN);
+        Machine machine = cluster.machine(id);
+        Path data = NodeProcess.directoryOn(machine).data();
+        for (int left = random.nextInt(1, 4); left > 0; left--)
+            cluster.diary.note("rot in " + machine.disk().rot(file -> file.startsWith(data)));
+    }
+
+    private void restore(Machine machine, Image image) {
+        machine.disk().restore(image.disk);
+        boolean leavesTrace = machine.wallMicros() - image.wallMicros > TRACELESS.toNanos() / 1000
+                && !cluster.plan.faults().contains(Fault.CLOCK_JUMP)
+                && !cluster.plan.faults().contains(Fault.ALL_CLOCKS_JUMP);
+        if (leavesTrace) machine.memory().restore(image.memory);
+    }
+
+    /** The node refuses the copy, and in the end its operator empties the disk. */
+    private Runnable clone(int id, int other) {
+        foreign.add(id);
+        stopped(id).disk().restore(cluster.machine(other).disk().snapshot());
+        cluster.start(id);
+        return () -> {
+            foreign.remove(id);
+            cluster.machine(id).kill();
+            cluster.erase(id);
+            cluster.start(id);
+        };
+    }
+}

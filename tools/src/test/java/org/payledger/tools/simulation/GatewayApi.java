@@ -1,0 +1,181 @@
+package org.payledger.tools.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.payledger.tools.chaos.history.Views.JSON;
+
+import java.net.URI;
+import java.net.URLDecoder;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.Refusal.Reason;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views;
+
+/** Answers the fault test's operations from a gateway, with the statuses and the fields that the HTTP API would give. */
+record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
+    /** Fails only where the API would answer 400 or 500. */
+    CompletableFuture<Reply> answer(Operation operation) {
+        return start(operation).exceptionallyCompose(failure -> {
+            boolean unknown = failure instanceof Unavailable || failure.getCause() instanceof Unavailable;
+            return unknown
+                    ? completedFuture(reply(503, false, new Views.Problem(failure.getMessage() + "", true)))
+                    : CompletableFuture.failedFuture(failure);
+        });
+    }
+
+    private CompletableFuture<Reply> start(Operation operation) {
+        var views = new GatewayViews(gateway.ids());
+        return switch (operation) {
+            case Operation.OpenAccount open -> gateway
+                    .createAccount(new AccountDefinition(open.id(), AccountKind.valueOf(constant(open.kind())),
+                            open.currency(), open.openingBalance(), open.creditLimit()))
+                    .thenApply(outcome -> written(outcome, account -> Map.of("id", account.id())));
+            case Operation.Keyed keyed -> gateway.submit(keyed.key(), order(keyed), wanted)
+                    .thenApply(outcome -> written(outcome, views::created));
+            case Operation.Notify notify -> deliver(notify).thenApply(delivery -> switch (delivery) {
+                case APPLIED, CONTRADICTED -> reply(200, false, Map.of());
+                case PARKED -> reply(202, false, Map.of());
+                case UNKNOWN_PAYMENT -> refusal(Refusal.of(Reason.PAYMENT_NOT_FOUND), false);
+            });
+            case Operation.ReadAccount(String id, Instant asOf) when asOf != null -> gateway
+                    .balanceAt(id, GatewayViews.micros(asOf)).thenApply(found -> found(found, Reason.ACCOUNT_NOT_FOUND,
+                            past -> new Views.Account(id, past.balance().longValueExact(), 0)));
+            case Operation.ReadAccount read -> gateway.account(read.account())
+                    .thenApply(found -> found(found, Reason.ACCOUNT_NOT_FOUND, view -> new Views.Account(read.account(),
+                            view.balance().longValueExact(), view.available().longValueExact())));
+            case Operation.ReadPayment read -> gateway.find(id(read.payment()))
+                    .thenApply(found -> found(found, Reason.PAYMENT_NOT_FOUND, views::payment));
+            case Operation.ReadHold read -> gateway.find(id(read.hold()))
+                    .thenApply(found -> found(found, Reason.HOLD_NOT_FOUND, views::hold));
+            case Operation.ReadKey read ->
+                gateway.findByKey(read.key()).thenApply(found -> switch (found.orElse(null)) {
+                    case Outcome.Applied<Tracked> applied -> reply(200, false, views.payment(applied.value()));
+                    case Outcome.Refused<Tracked> refused -> refusal(refused.refusal(), false);
+                    case null -> refusal(Refusal.of(Reason.PAYMENT_NOT_FOUND), false);
+                });
+            case Operation.TakeSnapshot _ ->
+                gateway.snapshot().thenApply(made -> reply(201, false, views.snapshot(made)));
+            case Operation.ReadPage page ->
+                page(URI.create(page.path()), views).thenApply(body -> reply(200, false, body));
+            default -> throw new IllegalArgumentException("only a server answers " + operation);
+        };
+    }
+
+    private Order order(Operation.Keyed keyed) {
+        Metadata none = Metadata.NONE;
+        return switch (keyed) {
+            case Operation.Pay pay -> new Order.Payment(pay.customer(), pay.merchant(), pay.amount(), pay.fee(),
+                    pay.currency(),
+                    pay.note() == null ? none : new Metadata(List.of(new Metadata.Label("note", pay.note()))));
+            case Operation.Transfer move ->
+                new Order.Transfer(move.from(), move.to(), move.amount(), move.currency(), none);
+            case Operation.MultiLeg multi -> new Order.Legs(
+                    multi.legs().stream().map(leg -> new Leg(leg.account(), leg.currency(), leg.amount())).toList(),
+                    none);
+            case Operation.Reverse reverse -> new Order.Reversal(id(reverse.transaction()), none);
+            case Operation.Refund refund ->
+                new Order.Refund(id(refund.payment()), requireNonNullElse(refund.refund(), ""),
+                        refund.amount(), none);
+            case Operation.PlaceHold hold -> new Order.Hold(hold.customer(), hold.merchant(), hold.amount(),
+                    hold.currency(), hold.expiresInSeconds(), none);
+            case Operation.Capture capture ->
+                new Order.Capture(id(capture.hold()), capture.amount(), capture.fee(), none);
+            case Operation.VoidHold end -> new Order.Release(id(end.hold()));
+        };
+    }
+
+    private CompletableFuture<Delivery> deliver(Operation.Notify notify) {
+        var said = notify.fact();
+        Notice notice = Notice.of(new Fact(Fact.Type.valueOf(constant(said.type())),
+                requireNonNullElse(said.refund(), requireNonNullElse(said.dispute(), "")), said.amount()));
+        return notify.paymentKey() != null
+                ? gateway.notifyByKey(notify.paymentKey(), notice, wanted)
+                : gateway.notify(id(requireNonNull(notify.payment())), notice, wanted);
+    }
+
+    private CompletableFuture<Map<String, Object>> page(URI target, GatewayViews views) {
+        Map<String, String> query = new HashMap<>();
+        for (String pair : requireNonNullElse(target.getRawQuery(), "limit=1").split("&", -1)) {
+            query.put(pair.substring(0, pair.indexOf('=')),
+                    URLDecoder.decode(pair.substring(pair.indexOf('=') + 1), UTF_8));
+        }
+        String cursor = query.get("cursor");
+        int limit = Integer.parseInt(requireNonNull(query.get("limit")));
+        String when = query.getOrDefault("as_of", query.get("from"));
+        Long time = when == null ? null : GatewayViews.micros(Instant.parse(when));
+        String[] path = target.getPath().split("/", -1);
+        return switch (path[2]) {
+            case "feed" -> path.length == 3
+                    ? completedFuture(Map.of("partitions", gateway.shards()))
+                    : gateway.feed(Integer.parseInt(path[3]), null, cursor, limit)
+                            .thenApply(page -> GatewayViews.page(page, views::transaction));
+            case "balances" -> gateway.balances(time, cursor, limit).thenApply(page -> GatewayViews.page(page,
+                    row -> new Views.Balance(row.id(), row.currency(), row.balance().longValueExact())));
+            case "accounts" -> gateway.statement(path[3], time, null, cursor, limit)
+                    .thenApply(found -> views.statement(path[3], found.orElseThrow()));
+            case "payments" -> gateway
+                    .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), null, null, cursor,
+                            limit)
+                    .thenApply(found -> GatewayViews.page(found.orElseThrow(), views::payment));
+            case "exceptions" -> gateway.anomalies(true, cursor, limit)
+                    .thenApply(page -> GatewayViews.page(page, GatewayViews::exception));
+            default -> throw new IllegalArgumentException("there is no list at " + target);
+        };
+    }
+
+    private TransactionId id(String text) {
+        return requireNonNull(gateway.ids().parse(text));
+    }
+
+    private static String constant(String word) {
+        return word.toUpperCase(Locale.ROOT).replace('.', '_');
+    }
+
+    private static <T> Reply written(Outcome<T> outcome, Function<T, Object> view) {
+        return switch (outcome) {
+            case Outcome.Applied<T> applied -> reply(201, applied.replayed(), view.apply(applied.value()));
+            case Outcome.Refused<T> refused -> refusal(refused.refusal(), refused.replayed());
+        };
+    }
+
+    private static <T> Reply found(Optional<T> found, Reason otherwise, Function<T, Object> view) {
+        return found.map(value -> reply(200, false, view.apply(value)))
+                .orElseGet(() -> refusal(Refusal.of(otherwise), false));
+    }
+
+    private static Reply refusal(Refusal refusal, boolean replayed) {
+        String code = GatewayViews.word(refusal.reason());
+        return reply(code.equals("insufficient_funds") ? 402 : code.endsWith("not_found") ? 404 : 422, replayed,
+                new TreeMap<>(Map.of("code", code, "subject", refusal.subject())));
+    }
+
+    private static Reply reply(int status, boolean replayed, Object body) {
+        return new Reply(status, replayed, JSON.writeValueAsBytes(body));
+    }
+}

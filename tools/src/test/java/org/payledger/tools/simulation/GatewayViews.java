@@ -1,0 +1,126 @@
+package org.payledger.tools.simulation;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Page;
+import org.payledger.ledger.gateway.Snapshot;
+import org.payledger.ledger.gateway.Statement;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentTotals;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.Tracked;
+import org.payledger.tools.chaos.history.Views;
+
+/** Turns what a gateway answers into the API's documents, as far as the model reads them. */
+record GatewayViews(Ids ids) {
+    /** @param whole all that the gateway answered, so that a replay which differs in anything has other bytes */
+    record Created(String id, @Nullable String transaction, @Nullable String status, @Nullable Instant expires,
+            String whole) {}
+
+    static long micros(Instant time) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, time);
+    }
+
+    static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    static <T> Map<String, Object> page(Page<T> page, Function<T, Object> view) {
+        Map<String, Object> body = new TreeMap<>(Map.of("data", page.data().stream().map(view).toList()));
+        if (page.nextCursor() != null) body.put("next_cursor", page.nextCursor());
+        return body;
+    }
+
+    static Views.OpenException exception(Anomaly.Listed listed) {
+        Anomaly anomaly = listed.anomaly();
+        return new Views.OpenException(word(anomaly.kind()), anomaly.subject(), anomaly.detail());
+    }
+
+    Created created(Recorded made) {
+        String id = ids.format(made);
+        String whole = transaction(made).toString();
+        return switch (made.cause()) {
+            case Cause.Refund refund -> new Created(refund.refund(), id, null, null, whole);
+            case Cause.Hold hold -> new Created(id, null, "open", instant(hold.expires()), whole);
+            default -> new Created(id, null, null, null, whole);
+        };
+    }
+
+    Views.Payment payment(Tracked payment) {
+        PaymentTerms terms = PaymentTerms.of(payment.recorded());
+        PaymentView view = payment.view();
+        PaymentTotals totals = view.totals();
+        return new Views.Payment(ids.format(payment.recorded()), word(totals.status()), terms.customer(),
+                terms.merchant(), terms.amount(), terms.fee(), terms.currency(),
+                terms.capped(totals.deductions().refunded()), terms.capped(totals.deductions().disputed()),
+                parts(view, true), parts(view, false), terms.legs(terms.shares(totals)).stream()
+                        .map(leg -> new Views.Entry(leg.account(), leg.amount(), leg.currency())).toList());
+    }
+
+    Views.Hold hold(Tracked hold) {
+        return new Views.Hold(ids.format(hold.recorded()), switch (hold.sequel()) {
+            case Sequel.Captured _ -> "captured";
+            case Sequel.Released released -> released.expired() ? "expired" : "voided";
+            case null, default -> "open";
+        }, instant(((Cause.Hold) hold.recorded().cause()).expires()), null);
+    }
+
+    Views.Snapshot snapshot(Snapshot snapshot) {
+        Map<String, Long> totals = new TreeMap<>();
+        snapshot.totals().forEach(total -> totals.put(total.currency(), total.amount().longValueExact()));
+        return new Views.Snapshot(instant(snapshot.asOf()), totals);
+    }
+
+    Map<String, Object> statement(String account, Statement statement) {
+        Map<String, Object> body = page(statement.page(), row -> new Views.StatementRow(ids.format(row),
+                row.transaction().entryOf(account).amount(), instant(row.time())));
+        body.putAll(Map.of("as_of", instant(statement.asOf()), "opening_balance", statement.opening(),
+                "closing_balance", statement.closing()));
+        return body;
+    }
+
+    Views.Transaction transaction(Recorded row) {
+        Cause cause = row.cause();
+        String type = switch (cause) {
+            case Cause.Legs _ -> "transaction";
+            case Cause.HoldEnd _ -> "hold_end";
+            default -> cause.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+        };
+        return new Views.Transaction(ids.format(row), type, instant(row.time()),
+                row.entries().stream().map(entry -> new Views.Entry(entry.account(), entry.amount(), entry.currency()))
+                        .toList(),
+                cause instanceof Cause.Notification notice
+                        ? ids.format(Ids.PAYMENT, row.resolve(notice.payment()))
+                        : null,
+                cause instanceof Cause.Notification notice ? fact(notice.fact()) : null,
+                cause instanceof Cause.HoldEnd end ? ids.format(Ids.HOLD, row.resolve(end.hold())) : null);
+    }
+
+    private static org.payledger.tools.chaos.history.Fact fact(Fact fact) {
+        return new org.payledger.tools.chaos.history.Fact(fact.type().apiName(),
+                fact.type().isRefund() ? fact.id() : null, fact.type().isDispute() ? fact.id() : null, fact.amount());
+    }
+
+    private static List<Views.Part> parts(PaymentView view, boolean refunds) {
+        return view.lines().stream().map(PaymentView.Line::fact).filter(part -> part.type().isRefund() == refunds)
+                .map(part -> new Views.Part(part.id(), part.amount(),
+                        part.type().apiName().replaceFirst(".*\\.", "").replace("opened", "open")))
+                .toList();
+    }
+
+    private static Instant instant(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+}

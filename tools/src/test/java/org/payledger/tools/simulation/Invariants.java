@@ -1,0 +1,150 @@
+package org.payledger.tools.simulation;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.store.Table;
+import org.payledger.server.cluster.Member;
+import org.payledger.server.host.ShardHost;
+import org.payledger.storage.DamagedStore;
+import org.payledger.storage.StoreView;
+
+/** What must hold inside the nodes after each turn of a loop. What callers can see is left to the model. */
+final class Invariants {
+    /** What a test has done to a machine, and the words in which a replica may then say that it has stopped. */
+    enum Excuse {
+        DISK_ERRORS("disk failed"), DISK_HUNG("has hung"), STOPPED("was closed"), FOREIGN_DISK("holds the data of"),
+        ROTTEN("");
+
+        private final String words;
+
+        Excuse(String words) {
+            this.words = words;
+        }
+    }
+
+    private record Place(int shard, int forcedQuorums, long index) {}
+
+    private record State(int node, Map<String, Long> checksums) {}
+
+    private final Cluster cluster;
+    private final Diary diary;
+    private final Map<Integer, Set<Excuse>> excuses = new HashMap<>();
+    private final Map<Place, State> states = new HashMap<>();
+
+    Invariants(Cluster cluster) {
+        this.cluster = cluster;
+        diary = cluster.diary;
+    }
+
+    void excuse(int node, Excuse excuse) {
+        excusesOf(node).add(excuse);
+    }
+
+    void watch(NodeProcess node) {
+        Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
+        node.process.checkAfterEachTurn(() -> {
+            for (ShardHost host : node.hosts()) {
+                ReplicaStatus status = host.replica().status();
+                ReplicaStatus before = seen.put(host, status);
+                if (before != null && !status.equals(before)) changed(node, host, before, status);
+            }
+        });
+    }
+
+    /** Compares the state of every replica that has caught up with any other's at the same index. */
+    void compareAll() {
+        cluster.running().forEach(node -> node.hosts().forEach(host -> compare(node, host)));
+    }
+
+    private Set<Excuse> excusesOf(int node) {
+        return excuses.computeIfAbsent(node, _ -> EnumSet.noneOf(Excuse.class));
+    }
+
+    private void changed(NodeProcess node, ShardHost host, ReplicaStatus before, ReplicaStatus status) {
+        Supplier<String> what = () -> "node " + node.id + " shard " + host.number() + " " + status;
+        if (status.phase() != before.phase() || !Objects.equals(status.problem(), before.problem())) {
+            diary.note(what.get());
+            judgeProblem(node, status, what);
+            if (status.phase() == Phase.LEADING && cluster.leadersOf(host.number()).size() > 1)
+                diary.reached.add(Rare.TWO_LEADERS);
+        }
+        if (!status.caughtUp() || !before.caughtUp()) return;
+        if (!status.members().equals(before.members())) {
+            diary.reached.add(Rare.MEMBERS_CHANGED);
+            if (node.map().members().stream().anyMatch(member -> member.state() == Member.State.DEAD))
+                diary.reached.add(Rare.NODE_GIVEN_UP);
+        }
+        diary.require(status.appliedIndex() >= before.appliedIndex(), "A serving replica never goes back", what);
+        if (status.appliedIndex() > before.appliedIndex() && status.appliedIndex() % cluster.plan.probeEvery() == 0) {
+            compare(node, host);
+        }
+    }
+
+    private void judgeProblem(NodeProcess node, ReplicaStatus status, Supplier<String> what) {
+        String problem = String.valueOf(status.problem());
+        boolean damaged = problem.contains("damaged");
+        if (damaged) diary.reached.add(Rare.DAMAGE_FOUND);
+        if (status.phase() == Phase.REJOINING && status.appliedIndex() > 0) diary.reached.add(Rare.REJOINING);
+        if (status.phase() != Phase.HALTED && !damaged) return;
+        diary.reached.add(Rare.HALT);
+        boolean moved = problem.contains("was closed") && !damaged;
+        diary.require(moved || excusesOf(node.id).stream().anyMatch(excuse -> problem.contains(excuse.words)),
+                "No halt or damage without a fault", what);
+    }
+
+    private void compare(NodeProcess node, ShardHost host) {
+        node.view(host, (index, view) -> {
+            var place = new Place(host.number(), host.replica().status().forcedQuorums(), index);
+            // A status is published at the end of a turn, so it names this state only if the turn applies nothing.
+            cluster.scheduler.after(0, () -> {
+                if (!node.isUp()) return;
+                if (host.replica().status().caughtUp() && host.replica().status().appliedIndex() == index)
+                    compare(node, place, view);
+                else
+                    view.close();
+            });
+        });
+    }
+
+    private void compare(NodeProcess node, Place place, StoreView view) {
+        try (view) {
+            var state = new State(node.id, checksums(view));
+            State other = states.putIfAbsent(place, state);
+            if (other == null) return;
+            diary.reached.add(Rare.STATES_COMPARED);
+            diary.require(other.checksums.equals(state.checksums), "One state at one index",
+                    () -> place + ": " + other + " and " + state);
+        } catch (DamagedStore damage) {
+            if (!excusesOf(node.id).contains(Excuse.ROTTEN)) throw damage;
+        } catch (CancellationException _) {
+            // The store was closed meanwhile.
+        }
+    }
+
+    private static Map<String, Long> checksums(StoreView view) {
+        Map<String, Long> sums = new TreeMap<>();
+        for (Table table : Table.values()) {
+            var rows = new CRC32C();
+            view.scan(table, new byte[0], (key, value) -> {
+                rows.update(key);
+                rows.update(value);
+                return true;
+            });
+            sums.put(table.name(), rows.getValue());
+        }
+        var journal = new CRC32C();
+        for (long position = 1; position <= view.lastPosition(); position++)
+            journal.update(view.read(position));
+        sums.put("journal", journal.getValue());
+        return sums;
+    }
+}

@@ -1,0 +1,195 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.Scheduler;
+import org.payledger.simulator.SimulatedNetwork;
+import org.payledger.simulator.SimulatedProcess;
+import org.payledger.tools.simulation.Invariants.Excuse;
+
+/** Inflicts a plan's faults. Each ends by itself after a while, so they overlap in every way. */
+final class Nemesis {
+    private static final Duration USUAL_DELAY = Duration.ofNanos(500_000);
+
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final List<Fault> faults;
+    private final Operator operator;
+    private final DiskAccidents disks;
+    private final Set<Runnable> endings = new LinkedHashSet<>();
+
+    Nemesis(Cluster cluster, Traffic traffic) {
+        this.cluster = cluster;
+        scheduler = cluster.scheduler;
+        network = cluster.simulation.network();
+        random = scheduler.random().split();
+        faults = List.copyOf(cluster.plan.faults());
+        operator = new Operator(cluster, traffic);
+        disks = new DiskAccidents(cluster);
+    }
+
+    void strike() {
+        Fault fault = faults.get(random.nextInt(faults.size()));
+        List<Integer> leaders = cluster.leadersOf(random.nextInt(cluster.plan.shards()));
+        int id = !leaders.isEmpty() && random.nextBoolean() ? leaders.getFirst() : anyNode();
+        disks.remember();
+        cluster.diary.note("FAULT " + fault + " on node " + id);
+        Machine machine = cluster.machine(id);
+        switch (fault) {
+            case KILL -> inflict(machine::kill, () -> cluster.start(id));
+            case QUICK_RESTART -> restart(id);
+            case GENTLE_STOP -> stopGently(id);
+            case POWER_LOSS -> inflict(machine::losePower, () -> cluster.start(id));
+            case CRASH_IN_A_WRITE ->
+                inflict(() -> machine.crashAfter(random.nextInt(1 << random.nextInt(8)), random.nextBoolean()),
+                        () -> revive(id));
+            case BLACKOUT -> blackout();
+            case PAUSE -> pause(machine.process());
+            case ISOLATION -> split(other -> other == id);
+            case PARTITION -> split(_ -> random.nextBoolean());
+            case ONE_WAY_CUT -> inflict(() -> cluster.ids().stream().filter(_ -> random.nextBoolean())
+                    .forEach(other -> cutOneWay(id, other)), network::heal);
+            case RESET_CONNECTIONS -> network.reset(id);
+            case LOST_MESSAGES -> loseMessages(random.nextDouble(0.3));
+            case SLOW_NETWORK -> slow(network::setDelay);
+            case SLOW_LOOPS -> slow(machine::setTurnDelay);
+            case SLOW_DISK -> slow(machine::setDiskDelay);
+            case HUNG_DISK -> hurt(id, Excuse.DISK_HUNG, machine::setDiskHangs);
+            case FULL_DISK -> hurt(id, Excuse.DISK_ERRORS, machine.disk()::setFull);
+            case FAILING_DISK -> failWrites(id, 1 << random.nextInt(7));
+            case EMPTY_DISK, OLD_DISK, RESTORED_MACHINE, CLONED_DISK, ROT -> disks.forget(id, fault, anyNode())
+                    .ifPresent(this::later);
+            case SWAPPED_DISKS -> whenWell(() -> disks.swap(id, anyNode()));
+            case CLOCK_JUMP -> jump(List.of(id));
+            case ALL_CLOCKS_JUMP -> jump(cluster.ids());
+            case ADD_NODE -> operator.addNode();
+            case DRAIN_NODE -> operator.drain(id);
+            case ADD_SHARDS -> operator.addShards();
+            case NEEDLESS_ORDER -> whenWell(() -> operator.orderNeedlessly(id));
+            case FORCED_QUORUM -> whenWell(() -> {
+                if (!disks.mayHideDamage()) operator.forceQuorum();
+            });
+        }
+    }
+
+    /** Ends every fault. */
+    void relent() {
+        cluster.diary.note("the faults end");
+        while (!endings.isEmpty())
+            end(endings.iterator().next());
+        cluster.ids().forEach(this::revive);
+        operator.finish();
+    }
+
+    private int anyNode() {
+        List<Integer> ids = cluster.ids();
+        return ids.get(random.nextInt(ids.size()));
+    }
+
+    private void inflict(Runnable fault, Runnable ending) {
+        fault.run();
+        later(ending);
+    }
+
+    /** Mostly within a second, but at times after a replica's trust in its own disk has run out. */
+    private void later(Runnable ending) {
+        Runnable once = () -> ending.run();
+        endings.add(once);
+        scheduler.after(Duration.ofMillis(random.nextLong(1L << random.nextInt(5, 15))), () -> end(once));
+    }
+
+    private void end(Runnable ending) {
+        if (endings.remove(ending)) ending.run();
+    }
+
+    /** Some accidents are survivable only from a sound state. */
+    private void whenWell(Runnable accident) {
+        relent();
+        cluster.demand("a cluster that is well", cluster::isWell);
+        accident.run();
+    }
+
+    private void restart(int id) {
+        cluster.machine(id).kill();
+        cluster.start(id);
+    }
+
+    private void revive(int id) {
+        cluster.machine(id).disk().remount();
+        cluster.start(id);
+    }
+
+    private void stopGently(int id) {
+        NodeProcess node = cluster.up(id);
+        if (node == null) return;
+        node.stop().whenComplete((_, _) -> scheduler.after(0, () -> {
+            if (node.isUp()) node.machine.kill();
+        }));
+        later(() -> {
+            if (node.isUp()) node.machine.kill();
+            cluster.start(id);
+        });
+    }
+
+    /** Power fails everywhere, on some machines in the middle of their work. */
+    private void blackout() {
+        cluster.ids().forEach(id -> cluster.machine(id).crashAfter(random.nextInt(40), true));
+        scheduler.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(9))));
+        cluster.ids().forEach(id -> inflict(cluster.machine(id)::losePower, () -> revive(id)));
+    }
+
+    private void pause(@Nullable SimulatedProcess process) {
+        if (process != null) inflict(process::pause, process::resume);
+    }
+
+    private void split(IntPredicate apart) {
+        Map<Boolean, List<Integer>> sides = cluster.ids().stream().collect(Collectors.partitioningBy(apart::test));
+        inflict(() -> sides.getOrDefault(true, List.of()).forEach(
+                one -> sides.getOrDefault(false, List.of()).forEach(other -> network.cut(one, other))), network::heal);
+    }
+
+    private void cutOneWay(int id, int other) {
+        if (id == other) return;
+        if (random.nextBoolean()) network.cutOneWay(id, other);
+        else
+            network.cutOneWay(other, id);
+    }
+
+    private void loseMessages(double share) {
+        inflict(() -> network.lose(_ -> random.nextDouble() < share), network::heal);
+    }
+
+    private void slow(Consumer<Duration> delay) {
+        inflict(() -> delay.accept(Duration.ofMillis(random.nextInt(1, 80))), () -> delay.accept(USUAL_DELAY));
+    }
+
+    private void failWrites(int id, int oneIn) {
+        hurt(id, Excuse.DISK_ERRORS,
+                on -> cluster.machine(id).disk().failWrites(_ -> on && random.nextInt(oneIn) == 0));
+    }
+
+    private void hurt(int id, Excuse excuse, Consumer<Boolean> fault) {
+        cluster.invariants.excuse(id, excuse);
+        inflict(() -> fault.accept(true), () -> fault.accept(false));
+    }
+
+    /** By seconds, by days, which ledger time follows after a restart, or by a year, which it never does. */
+    private void jump(List<Integer> ids) {
+        Duration by = List.of(Duration.ofMillis(random.nextInt(10_000)), Duration.ofDays(2), Duration.ofDays(365))
+                .get(random.nextInt(3)).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);
+        cluster.diary.note("by " + by);
+        inflict(() -> ids.forEach(id -> cluster.machine(id).shiftClock(by)),
+                () -> ids.forEach(id -> cluster.machine(id).shiftClock(by.negated())));
+    }
+}

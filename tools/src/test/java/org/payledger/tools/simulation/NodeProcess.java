@@ -1,0 +1,138 @@
+package org.payledger.tools.simulation;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ConsensusOptions;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.consensus.replica.ReplicaDirectory;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.runtime.Loop;
+import org.payledger.runtime.Loops;
+import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.cluster.Census;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.config.Tuning;
+import org.payledger.server.host.ShardHost;
+import org.payledger.server.node.MapChart;
+import org.payledger.server.node.Node;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.SimulatedProcess;
+import org.payledger.storage.Storage;
+import org.payledger.storage.StoreView;
+import org.payledger.storage.files.Disk;
+
+/** One life of a production {@link Node}, wired to a simulated machine as the server wires it to a real one. */
+final class NodeProcess {
+    final int id;
+    final Machine machine;
+    final SimulatedProcess process;
+
+    private final Maps maps;
+    private final Map<Loop, Gateway> gateways = new HashMap<>();
+    private @Nullable Node node;
+
+    NodeProcess(int id, Machine machine, SimulatedProcess process, Plan plan, RandomGenerator random)
+            throws IOException {
+        this.id = id;
+        this.machine = machine;
+        this.process = process;
+        NodeDirectory directory = directoryOn(machine);
+        Disk.createDirectories(directory.data());
+        maps = Maps.load(directory);
+        var chart = new MapChart(maps);
+        process.routeBy(() -> chart.layout().grid());
+        Loops loops = process.loops();
+        var consensus = new ConsensusOptions(directory.consensus(), machine.memory().root().resolve("witness"),
+                Tuning.DEFAULT.electionTimeout(), plan.checkpointLogBytes(), plan.thrifty(),
+                Long.toString(machine.bootId()), loops.first().nanoTime());
+        var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
+                Storage.create(plan.storeMemoryBytes(), random), plan.rebuildAfter(), new CompositeMeterRegistry(),
+                () -> 0);
+        loops.first().execute(() -> {
+            var made = new Node(environment);
+            made.join(new Census(process.network(), () -> new NodeReport(id, Node.VERSION, made.isHealthy(),
+                    made.clock().dateMicros(), 0, 0, 0, made.replicas(), new AuditStatus(0, List.of()), List.of())));
+            node = made;
+        });
+    }
+
+    static NodeDirectory directoryOn(Machine machine) {
+        return new NodeDirectory(machine.disk().root().resolve("node"));
+    }
+
+    /** Writes what {@code init} would, and founds the shards that a new cluster's map gives the node. */
+    static void install(int id, Machine machine, ClusterMap map, boolean founder, RandomGenerator random)
+            throws IOException {
+        NodeDirectory directory = directoryOn(machine);
+        Disk.createDirectories(directory.data());
+        Disk.replace(directory.firstMap(), ConfigFiles.MAPPER.writeValueAsBytes(map));
+        for (int shard : founder ? map.shardsOn(id) : List.<Integer>of()) {
+            new ReplicaDirectory(directory.consensus(), shard).found(id, map.holdersOf(shard), null, random.nextLong());
+        }
+    }
+
+    boolean isUp() {
+        return node != null && process.isAlive();
+    }
+
+    ClusterMap map() {
+        return maps.current();
+    }
+
+    boolean isHealthy() {
+        return node().isHealthy();
+    }
+
+    Collection<ShardHost> hosts() {
+        return node == null ? List.of() : node.hosts().all();
+    }
+
+    @Nullable
+    ReplicaStatus status(int shard) {
+        ShardHost host = isUp() ? node().hosts().get(shard) : null;
+        return host == null ? null : host.replica().status();
+    }
+
+    /** Hands over a replica's state between two entries, with the index of the first, unless it is behind. */
+    void view(ShardHost host, BiConsumer<Long, StoreView> receiver) {
+        host.locally((_, store) -> {
+            receiver.accept(host.replica().status().appliedIndex(), store.view());
+            return true;
+        });
+    }
+
+    /** Runs a task on one of the node's loops, with that loop's gateway. */
+    void enter(RandomGenerator random, Consumer<Gateway> task) {
+        Loop loop = process.loops().all().get(random.nextInt(process.loops().all().size()));
+        loop.execute(() -> task.accept(gateways.computeIfAbsent(loop, node()::gatewayOn)));
+    }
+
+    CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change) {
+        return node().cluster().register().change(change);
+    }
+
+    /** Takes the steps of a gentle stop, each whatever came of the one before. */
+    CompletableFuture<?> stop() {
+        return node().resign().exceptionally(_ -> null).thenCompose(_ -> node().checkpoint()).exceptionally(_ -> null)
+                .thenCompose(_ -> node().close());
+    }
+
+    private Node node() {
+        return Objects.requireNonNull(node);
+    }
+}

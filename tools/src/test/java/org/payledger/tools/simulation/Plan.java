@@ -1,0 +1,36 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.payledger.tools.chaos.load.Population;
+
+/**
+ * The sizes, settings and faults of one run. Each seed leaves most faults out, since a few that come often line up in
+ * ways that many rare ones never do.
+ *
+ * @param rounds how many faults strike
+ * @param burst the most stories that start around each fault
+ * @param probeEvery replicas' states are compared at the log indexes that this divides
+ */
+record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
+        long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, Population people, Set<Fault> faults,
+        int rounds, int burst, int probeEvery) {
+
+    /** Consecutive seeds take the faults in turn, so that a few of them include every one. */
+    static Plan draw(long seed, RandomGenerator random) {
+        boolean large = seed % 41 == 40;
+        int nodes = large ? random.nextInt(9, 22) : random.nextBoolean() ? 3 : random.nextInt(3, 7);
+        int shards = !large ? random.nextInt(1, 5) : random.nextInt(4) == 0 ? 25 : random.nextInt(4, 10);
+        var people = new Population(3, 2, random.nextInt(1, 5), random.nextInt(1, 4), random.nextInt(2, 12));
+        Set<Fault> faults = EnumSet.of(Fault.values()[Math.floorMod(seed, Fault.values().length)]);
+        for (int left = random.nextInt(9); left > 0; left--)
+            faults.add(Fault.values()[random.nextInt(Fault.values().length)]);
+        return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
+                random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(12, 21), 1L << random.nextInt(17, 25),
+                Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),
+                Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), people, faults,
+                random.nextInt(3, 13), random.nextInt(4, 24), 4 << random.nextInt(4));
+    }
+}

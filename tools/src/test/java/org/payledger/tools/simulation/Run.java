@@ -1,0 +1,92 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.payledger.simulator.Scheduler;
+import org.payledger.simulator.Simulation;
+import org.payledger.tools.chaos.check.Checker;
+import org.payledger.tools.chaos.check.Findings;
+import org.payledger.tools.chaos.history.History;
+
+/** One seed's life of a cluster: bursts of traffic with faults among them, a calm in which it must recover, and the verdict. */
+final class Run {
+    /**
+     * @param trace a hash of all that happened
+     */
+    record Result(long trace, Set<Rare> reached, int attempts, int faults, Duration simulated) {}
+
+    private final Cluster cluster;
+    private final Traffic traffic;
+    private final Nemesis nemesis;
+    private final RandomGenerator random;
+
+    private Run(long seed, Simulation simulation, Diary diary) {
+        random = simulation.scheduler().random().split();
+        Plan plan = Plan.draw(seed, random);
+        diary.note(plan.toString());
+        cluster = new Cluster(simulation, plan, diary);
+        traffic = new Traffic(cluster);
+        nemesis = new Nemesis(cluster, traffic);
+    }
+
+    /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
+    static Result of(long seed, Consumer<String> log, Consumer<History> evidence) {
+        var simulation = new Simulation(seed);
+        try (var diary = new Diary(simulation.scheduler(), log)) {
+            return new Run(seed, simulation, diary).play(evidence);
+        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            throw new AssertionError(
+                    "seed " + seed + ": " + (failure instanceof AssertionError ? failure.getMessage() : failure),
+                    failure);
+        }
+    }
+
+    static Result of(long seed) {
+        return of(seed, _ -> {}, _ -> {});
+    }
+
+    private Result play(Consumer<History> evidence) {
+        History history = traffic.history(List.of());
+        try {
+            endure();
+            history = traffic.readBack();
+            cluster.invariants.compareAll();
+            runFor(50);
+        } finally {
+            evidence.accept(history);
+        }
+        var findings = new Findings();
+        Checker.check(history, findings);
+        if (!findings.broken().isEmpty()) throw new AssertionError(findings.evidence(2));
+        Rare.findIn(history, cluster);
+        Scheduler scheduler = cluster.scheduler;
+        return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(), cluster.plan.rounds(),
+                Duration.ofNanos(scheduler.nowNanos()));
+    }
+
+    private void endure() {
+        cluster.ids().forEach(cluster::start);
+        traffic.openAccounts();
+        for (int round = 0; round < cluster.plan.rounds(); round++) {
+            long spreadMillis = 1L << random.nextInt(1, 9);
+            traffic.burst(spreadMillis);
+            runFor(random.nextLong(2 * spreadMillis));
+            nemesis.strike();
+            long pauseMillis = 1L << random.nextInt(3, 12);
+            traffic.burst(pauseMillis);
+            runFor(random.nextLong(pauseMillis));
+        }
+        nemesis.relent();
+        traffic.settle();
+        cluster.demand("a cluster that is well", cluster::isWell);
+        // Long enough for the last short hold to expire, and for debt to be repaid.
+        runFor(3000);
+    }
+
+    private void runFor(long millis) {
+        cluster.scheduler.runFor(Duration.ofMillis(millis));
+    }
+}

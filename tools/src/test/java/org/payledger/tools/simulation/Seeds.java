@@ -1,0 +1,86 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.payledger.tools.chaos.history.History;
+
+/**
+ * Runs many seeds on several threads, prints a line for each that fails, and exits with 1 if any did. A single seed is run
+ * with its whole log, and leaves its requests and its feed in the working directory.
+ */
+final class Seeds {
+    private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
+    private long passed;
+    private long failed;
+    private long attempts;
+    private Duration simulated = Duration.ZERO;
+
+    /** Takes the first seed, how many to run, and optionally after how many failures to stop. */
+    public static void main(String[] arguments) {
+        long first = Long.parseLong(arguments[0]);
+        long count = Long.parseLong(arguments[1]);
+        if (count == 1) {
+            System.out.println(Run.of(first, System.out::println, Seeds::save));
+            return;
+        }
+        var seeds = new Seeds();
+        seeds.run(first, count, arguments.length > 2 ? Long.parseLong(arguments[2]) : 20);
+        System.out.println(seeds);
+        Set<Rare> missed = EnumSet.allOf(Rare.class);
+        missed.removeIf(state -> seeds.passed < 1000 || seeds.reached.containsKey(state));
+        if (!missed.isEmpty()) System.out.println("No seed reached " + missed);
+        System.exit(seeds.failed == 0 && missed.isEmpty() ? 0 : 1);
+    }
+
+    /** Seeds start in order, so the first failure says how many seeds a bug needs. */
+    private void run(long first, long count, long mostFailures) {
+        var next = new AtomicLong(first);
+        IntStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(_ -> {
+            for (long seed; (seed = next.getAndIncrement()) < first + count && failures() < mostFailures;) {
+                try {
+                    add(Run.of(seed));
+                } catch (AssertionError failure) {
+                    add(failure);
+                }
+            }
+        });
+    }
+
+    private synchronized long failures() {
+        return failed;
+    }
+
+    private synchronized void add(Run.Result result) {
+        passed++;
+        attempts += result.attempts();
+        simulated = simulated.plus(result.simulated());
+        result.reached().forEach(state -> reached.merge(state, 1, Integer::sum));
+    }
+
+    private synchronized void add(AssertionError failure) {
+        failed++;
+        System.out.printf("%.400s%n", String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
+    }
+
+    private static void save(History history) {
+        try {
+            history.save(Path.of(""));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public synchronized String toString() {
+        return passed + " seeds passed and " + failed + " failed. Those that passed had " + attempts + " attempts in "
+                + simulated.toSeconds() + " simulated seconds, and reached " + reached;
+    }
+}
