@@ -57,7 +57,7 @@ public interface DurableStore extends Store, AutoCloseable {
      */
     void fetch(Consumer<StoreReader> reads, Runnable wake);
 
-    /** Whether merges are falling so far behind that new work should be refused. Any thread may ask. */
+    /** Whether new work should be refused, because merges are far behind or the node has no memory left for filters and indexes. Any thread may ask. */
     boolean congested();
 
     /** Any thread may ask. */

@@ -41,6 +41,7 @@ public final class Model {
             byte[] key = key(random);
             if (step % 16 == 0) store.advance(1, 0, Long.MAX_VALUE);
             if (step % 7 == 0) store.prefetch(table, List.of(key, new byte[0], key));
+            if (step % 5 == 0) store.prefetchRecord(1 + random.nextInt(journal.size() + 1));
             switch (random.nextInt(10)) {
                 case 0, 1, 2, 3 -> {
                     byte[] value = value(random);

@@ -40,6 +40,11 @@ public interface StoreReader {
     /** Visits the rows whose key is at least {@code from}, in unsigned byte order, until the visitor stops. */
     void scan(Table table, byte[] from, RowVisitor visitor);
 
+    /** Whether {@link #read} would be answered without waiting for the disk, or would throw. */
+    default boolean prefetchRecord(long position) {
+        return true;
+    }
+
     /** The position of the last journal record. Positions count from 1 without gaps; 0 means empty. */
     long lastPosition();
 

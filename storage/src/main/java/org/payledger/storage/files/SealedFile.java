@@ -13,9 +13,15 @@ import org.payledger.storage.UnknownFormat;
 /**
  * One kind of small file that is written whole: a magic number, a version, a body and a CRC-32C of all three. The
  * checksum is tested first, so a flipped bit in the version reads as damage and not as a later release.
+ *
+ * @param oldestVersion the first version whose body reads as that of the present one
  */
-public record SealedFile(int magic, int version) {
+public record SealedFile(int magic, int oldestVersion, int version) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    public SealedFile(int magic, int version) {
+        this(magic, version, version);
+    }
 
     /** Replaces the file atomically and durably. */
     public void write(Path file, byte[] body) throws IOException {
@@ -40,7 +46,7 @@ public record SealedFile(int magic, int version) {
         }
         if (sealed.getInt() != magic) throw new UnknownFormat(file, "another kind of format");
         int found = sealed.getInt();
-        if (found != version) throw new UnknownFormat(file, "format version " + found);
+        if (found < oldestVersion || found > version) throw new UnknownFormat(file, "format version " + found);
         return Arrays.copyOfRange(bytes, HEADER_BYTES, end);
     }
 

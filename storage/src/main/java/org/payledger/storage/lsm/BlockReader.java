@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -93,7 +94,7 @@ final class BlockReader {
         firstBuffered = 0;
         endBuffered = 0;
         buffer = Bytes.atLeast(buffer, length);
-        run.file.read(from, buffer, length);
+        run.file.read(from, ByteBuffer.wrap(buffer, 0, length));
         firstBuffered = block;
         endBuffered = after;
     }

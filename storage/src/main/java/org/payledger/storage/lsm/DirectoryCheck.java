@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,7 +125,7 @@ final class DirectoryCheck implements FileCheck {
 
         private byte[] read(FileChannel file, long offset, int length) throws IOException {
             buffer = Bytes.atLeast(buffer, length);
-            RunFile.readFully(file, offset, buffer, length);
+            RunFile.readFully(file, offset, ByteBuffer.wrap(buffer, 0, length));
             return buffer;
         }
     }

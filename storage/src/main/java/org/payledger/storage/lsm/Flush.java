@@ -29,7 +29,7 @@ final class Flush implements Job {
     public long step() throws IOException {
         if (draft == null) {
             oldest = tree.peek().runs.length == 0;
-            draft = new RunDraft(tree.directory, tree.shape, memtable.keys());
+            draft = new RunDraft(tree.directory, tree.shape, memtable.keys(), false);
         }
         if (draft.copy(rows, ROWS_PER_STEP, oldest)) return 0;
         Run run = draft.finish(newestMicros);

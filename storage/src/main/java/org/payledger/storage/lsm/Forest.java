@@ -17,8 +17,6 @@ import org.slf4j.LoggerFactory;
 /** A store's trees and active memtables, from an opening or a restore until the next. The shard's thread owns it. */
 final class Forest {
     private static final Logger LOG = LoggerFactory.getLogger(Forest.class);
-    /** Larger memtables save little merging, and their flushes take the processor for longer. */
-    private static final long MAX_MEMTABLE_BYTES = 24 << 20;
     private static final long EXPIRY_INTERVAL_MICROS = 60_000_000;
 
     final LsmView reader;
@@ -65,8 +63,7 @@ final class Forest {
         memtable.put(key, keyLength, value, valueOffset, valueLength);
         long after = memtable.bytes();
         activeBytes += after - before;
-        // A table that is rewritten gains from every row that stays in memory, so only the budget limits it.
-        if (memtable.crowded() || (after > MAX_MEMTABLE_BYTES && trees[tree].shape.use() != Shape.Use.REWRITTEN)) {
+        if (memtable.crowded() || after > trees[tree].shape.maxMemtableBytes()) {
             freeze(tree);
         } else if (activeBytes > maxActiveBytes) {
             freeze(largest());
@@ -167,6 +164,7 @@ final class Forest {
 
     /** Any thread may ask. */
     boolean congested() {
+        if (storage.indexesAreFull()) return true;
         for (Tree tree : trees) {
             if (tree.backlogged()) return true;
         }

@@ -29,7 +29,7 @@ final class JournalPage {
 
     /** Reads one page's records. Reading them in order costs no search. */
     static final class Reader {
-        private Row page = new Row();
+        private final Row page = new Row();
         private long number = -1;
         private int nextIndex;
         private int nextLength;
@@ -39,9 +39,10 @@ final class JournalPage {
             return number == numberOf(position);
         }
 
-        /** The row must stay valid until the next page is opened, or this one is closed. */
+        /** The row's bytes must stay valid until the next page is opened, or this one is closed. */
         void open(long position, Row row) {
-            page = row;
+            page.value = row.value;
+            page.valueOffset = row.valueOffset;
             number = numberOf(position);
             rewind();
         }

@@ -30,7 +30,7 @@ final class LsmStore implements DurableStore {
         this.storage = storage;
         this.workers = workers;
         this.home = home;
-        directory = new StoreDirectory(home, storage::newName);
+        directory = new StoreDirectory(home, storage);
         Manifest manifest = directory.recover();
         List<Run> runs = directory.openAll(manifest, home);
         storage.openStores.incrementAndGet();
@@ -57,6 +57,11 @@ final class LsmStore implements DurableStore {
     @Override
     public boolean prefetch(Table table, Keys keys) {
         return forest.reader.prefetch(table, keys);
+    }
+
+    @Override
+    public boolean prefetchRecord(long position) {
+        return forest.reader.prefetchRecord(position);
     }
 
     @Override

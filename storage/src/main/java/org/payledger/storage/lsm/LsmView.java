@@ -63,6 +63,13 @@ final class LsmView implements StoreView {
     }
 
     @Override
+    public boolean prefetchRecord(long position) {
+        requireOpen();
+        return position < 1 || position > lastPosition - lastPosition % JournalPage.RECORDS
+                || trees[Shape.JOURNAL].holdsInMemory(JournalPage.key(position));
+    }
+
+    @Override
     public byte[] read(long position) {
         requireOpen();
         if (position < 1 || position > lastPosition) {

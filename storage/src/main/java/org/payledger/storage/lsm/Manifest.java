@@ -14,14 +14,14 @@ import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 
 /**
- * A checkpoint. Its format's version also covers the runs that it lists.
+ * A checkpoint. Its format's version also covers the runs that it lists: version 2 added ribbon filters.
  *
  * @param journalTail the records of the journal's unfinished {@linkplain JournalPage page}
  * @param runs each tree's runs, newest first
  */
 record Manifest(long logIndex, long lastPosition, List<byte[]> journalTail, List<RunInfo> runs) {
     static final Manifest EMPTY = new Manifest(0, 0, List.of(), List.of());
-    static final SealedFile FORMAT = new SealedFile(0x504c4d46, 1);
+    static final SealedFile FORMAT = new SealedFile(0x504c4d46, 1, 2);
     static final String SUFFIX = ".manifest";
 
     private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);

@@ -23,6 +23,7 @@ final class Merge implements Job {
 
     private final Tree tree;
     private final boolean oldest;
+    private final boolean wholeBucket;
     private final long rows;
     private final long arrivedBefore;
     private @Nullable RunDraft draft;
@@ -31,7 +32,8 @@ final class Merge implements Job {
     private int runsDone;
 
     /** @param oldest whether the inputs include the tree's oldest run */
-    Merge(Tree tree, List<Run> inputs, boolean oldest) {
+    Merge(Tree tree, List<Run> inputs, boolean oldest, boolean wholeBucket) {
+        this.wholeBucket = wholeBucket;
         this.tree = tree;
         this.inputs = inputs;
         this.oldest = oldest;
@@ -47,7 +49,7 @@ final class Merge implements Job {
 
     @Override
     public long step() throws IOException {
-        if (draft == null) draft = new RunDraft(tree.directory, tree.shape, rows);
+        if (draft == null) draft = new RunDraft(tree.directory, tree.shape, rows, wholeBucket);
         if (tree.shape.use() == Shape.Use.LOG ? joinNext(draft) : mergeSome(draft))
             return rowsDone > ROWS_PER_ARRIVAL * (tree.flushedRows() - arrivedBefore) ? REST_NANOS : 0;
         Run output = draft.finish(inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow());

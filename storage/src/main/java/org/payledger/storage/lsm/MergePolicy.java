@@ -5,8 +5,8 @@ import java.util.List;
 /** Chooses which neighbouring runs of a tree to merge next. Runs are listed newest first. */
 final class MergePolicy {
     /** The runs from one index up to, but not including, another. */
-    record Span(int from, int to) {
-        static final Span NONE = new Span(0, 0);
+    record Span(int from, int to, boolean wholeBucket) {
+        static final Span NONE = new Span(0, 0, false);
 
         int size() {
             return to - from;
@@ -31,10 +31,16 @@ final class MergePolicy {
             // Each run of a finished bucket would cost every new key one more filter probe, for a month.
             boolean finished = shape.use() == Shape.Use.RANDOM && bucket < retention.nowMicros() / bucketMicros;
             int count = finished ? to - from : ripe(shape.use(), runs.subList(from, to));
-            if (count > 1) return new Span(from, from + count);
+            if (count > 1 || (finished && count == 1 && hasWideFilter(runs.get(from))))
+                return new Span(from, from + count, finished);
             if (to == from) to++;
         }
         return Span.NONE;
+    }
+
+    private static boolean hasWideFilter(RunInfo run) {
+        return run.rows() >= Shape.LARGE_BUCKET_ROWS
+                && run.filterBytes() * Byte.SIZE > run.rows() * (Shape.LARGE_BUCKET_FILTER_BITS + 3);
     }
 
     /**

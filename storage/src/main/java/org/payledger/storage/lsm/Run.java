@@ -3,7 +3,7 @@ package org.payledger.storage.lsm;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
@@ -14,9 +14,11 @@ import java.util.zip.CRC32C;
  * turn into a false "no such key". Thread-safe.
  */
 final class Run extends Counted {
+    private static final int READ_BYTES = 1 << 20;
+
     final RunInfo info;
     final RunFile file;
-    final BloomFilter filter;
+    final Filter filter;
     final BlockIndex index;
     private final Arena arena = Arena.ofShared();
     private final Consumer<Run> whenUnused;
@@ -27,7 +29,7 @@ final class Run extends Counted {
         file = new RunFile(path);
         try {
             MemorySegment summary = readSummary(path);
-            filter = new BloomFilter(summary.asSlice(0, info.filterBytes()), info.denseFilter());
+            filter = Filter.read(info, summary.asSlice(0, info.filterBytes()));
             index = new BlockIndex(summary.asSlice(info.filterBytes()), info.blocks());
         } catch (IOException | RuntimeException e) {
             close();
@@ -53,20 +55,28 @@ final class Run extends Counted {
             throw file.damaged("it has " + Files.size(path) + " bytes, not " + info.fileBytes());
         }
         MemorySegment summary = arena.allocate(info.summaryBytes(), BloomFilter.LINE_BYTES);
-        byte[] buffer = new byte[(int) Math.min(1 << 18, summary.byteSize())];
         CRC32C crc = new CRC32C();
-        for (long at = 0; at < summary.byteSize(); at += buffer.length) {
-            int length = (int) Math.min(buffer.length, summary.byteSize() - at);
-            file.read(info.blockBytes() + at, buffer, length);
-            crc.update(buffer, 0, length);
-            MemorySegment.copy(buffer, 0, summary, ValueLayout.JAVA_BYTE, at, length);
+        for (long at = 0; at < summary.byteSize(); at += READ_BYTES) {
+            ByteBuffer part = summary.asSlice(at, Math.min(READ_BYTES, summary.byteSize() - at)).asByteBuffer();
+            file.read(info.blockBytes() + at, part);
+            crc.update(part.flip());
         }
         if ((int) crc.getValue() != info.summaryChecksum()) throw file.damaged("its index fails its checksum");
         return summary;
     }
 
     boolean mayHold(long prefix, long hash) {
-        return prefix >= info.lowestPrefix() && prefix <= info.highestPrefix() && filter.mayHold(hash);
+        return prefix >= info.lowestPrefix() && prefix <= info.highestPrefix() && filter.mayHold(prefix, hash);
+    }
+
+    /** See {@link Filter#mayHold(long[], long[], int, long[])}. */
+    long mayHold(long[] prefixes, long[] hashes, int count, long[] scratch) {
+        long held = filter.mayHold(prefixes, hashes, count, scratch);
+        for (long left = held; left != 0; left &= left - 1) {
+            long prefix = prefixes[Long.numberOfTrailingZeros(left)];
+            if (prefix < info.lowestPrefix() || prefix > info.highestPrefix()) held ^= Long.lowestOneBit(left);
+        }
+        return held;
     }
 
     Cursor cursor(byte[] from, BlockCache.Access cache) {

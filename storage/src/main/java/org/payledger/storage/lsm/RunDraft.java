@@ -17,10 +17,10 @@ final class RunDraft implements AutoCloseable {
     private final Path file;
     private boolean kept;
 
-    RunDraft(StoreDirectory directory, Shape shape, long maxRows) throws IOException {
+    RunDraft(StoreDirectory directory, Shape shape, long maxRows, boolean wholeBucket) throws IOException {
         this.directory = directory;
         file = directory.newRunFile(shape.name());
-        writer = new RunWriter(shape, file, maxRows);
+        writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket), file, maxRows);
     }
 
     /**

@@ -34,12 +34,12 @@ final class RunFile {
         return new DamagedStore(path, problem);
     }
 
-    void read(long offset, byte[] into, int length) {
+    void read(long offset, ByteBuffer into) {
         try {
             FileChannel handle = idle.getAndSet(null);
             if (handle == null) handle = FileChannel.open(path);
             try {
-                readFully(handle, offset, into, length);
+                readFully(handle, offset, into);
             } finally {
                 if (!handle.isOpen() || !idle.compareAndSet(null, handle)) handle.close();
             }
@@ -52,9 +52,10 @@ final class RunFile {
         }
     }
 
-    static void readFully(FileChannel file, long offset, byte[] into, int length) throws IOException {
-        for (ByteBuffer rest = ByteBuffer.wrap(into, 0, length); rest.hasRemaining();) {
-            if (file.read(rest, offset + rest.position()) < 0) throw new EOFException();
+    /** The buffer's position must be 0. */
+    static void readFully(FileChannel file, long offset, ByteBuffer into) throws IOException {
+        while (into.hasRemaining()) {
+            if (file.read(into, offset + into.position()) < 0) throw new EOFException();
         }
     }
 

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * @param newestMicros the ledger's time at or after its last write
  */
 record RunInfo(String tree, String file, long rows, int blocks, boolean compressed, long blockBytes, long filterBytes,
-        boolean denseFilter, long indexBytes, int summaryChecksum, long lowestPrefix, long highestPrefix,
+        Filter.Kind filterKind, long indexBytes, int summaryChecksum, long lowestPrefix, long highestPrefix,
         long newestMicros) {
     static final String SUFFIX = ".run";
 

@@ -5,9 +5,6 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -18,7 +15,7 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one run. A block is rows, compressed together if the shape says so, then a checksum. A row is:
+ * Writes one run. A block is rows, compressed together if the layout says so, then a checksum. A row is:
  *
  * <pre>
  * varint  2 * the bytes that its key shares with the one before, plus 1 if the next two numbers follow
@@ -33,16 +30,13 @@ final class RunWriter implements AutoCloseable {
     private static final int SYNC_BYTES = 4 << 20;
 
     private final Shape shape;
+    private final RunLayout layout;
     private final String name;
     private final FileChannel file;
     private final OutputStream out;
-    private final Arena arena = Arena.ofShared();
-    private final MemorySegment filterBits;
-    private final BloomFilter filter;
+    private final Filter.Builder filter;
     private final BlockIndex.Builder index = new BlockIndex.Builder();
     private final @Nullable ZstdCompressCtx compressor;
-    private final long[] hashes = new long[Prefetch.ROWS];
-    private int waitingHashes;
     private byte[] block = Bytes.NONE;
     private byte[] compressed = Bytes.NONE;
     private int blockLength;
@@ -54,14 +48,14 @@ final class RunWriter implements AutoCloseable {
     private long written;
     private long synced;
 
-    RunWriter(Shape shape, Path path, long maxRows) throws IOException {
+    RunWriter(Shape shape, RunLayout layout, Path path, long maxRows) throws IOException {
         this.shape = shape;
+        this.layout = layout;
         name = path.getFileName().toString();
         file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         out = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
-        filterBits = arena.allocate(shape.filterBytes(maxRows), BloomFilter.LINE_BYTES);
-        filter = new BloomFilter(filterBits, shape.denseFilter());
-        compressor = shape.compressed(maxRows) ? new ZstdCompressCtx().setLevel(1) : null;
+        filter = layout.newFilter(maxRows, name);
+        compressor = layout.compressed() ? new ZstdCompressCtx().setLevel(1) : null;
     }
 
     /** Rows come in ascending key order. */
@@ -82,11 +76,8 @@ final class RunWriter implements AutoCloseable {
         lastKeyLength = row.keyLength;
         lastValueLength = row.valueLength;
         rows++;
-        if (filterBits.byteSize() > 0) {
-            hashes[waitingHashes++] = Bytes.hash(row.key, row.keyOffset, row.keyLength);
-            if (waitingHashes == hashes.length) addHashes();
-        }
-        if (blockLength >= shape.blockBytes()) endBlock();
+        if (layout.filterBits() > 0) filter.add(row.prefix(), Bytes.hash(row.key, row.keyOffset, row.keyLength));
+        if (blockLength >= layout.blockBytes()) endBlock();
     }
 
     /**
@@ -126,11 +117,6 @@ final class RunWriter implements AutoCloseable {
         blockLength = at + valueBytes;
     }
 
-    private void addHashes() {
-        filter.addAll(hashes, waitingHashes);
-        waitingHashes = 0;
-    }
-
     private void endBlock() throws IOException {
         byte[] stored = block;
         int length = blockLength;
@@ -161,25 +147,19 @@ final class RunWriter implements AutoCloseable {
     RunInfo finish(long newestMicros) throws IOException {
         if (rows == 0) return null;
         if (blockLength > 0) endBlock();
-        addHashes();
         CheckedOutputStream summary = new CheckedOutputStream(out, new CRC32C());
-        byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, filterBits.byteSize())];
-        for (long at = 0; at < filterBits.byteSize(); at += buffer.length) {
-            int length = (int) Math.min(buffer.length, filterBits.byteSize() - at);
-            MemorySegment.copy(filterBits, ValueLayout.JAVA_BYTE, at, buffer, 0, length);
-            summary.write(buffer, 0, length);
-        }
+        long filterBytes = filter.writeTo(summary);
         long indexBytes = index.writeTo(summary);
         out.flush();
         file.force(true);
-        return new RunInfo(shape.name(), name, rows, index.blocks(), compressor != null, written, filterBits.byteSize(),
-                shape.denseFilter(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
+        return new RunInfo(shape.name(), name, rows, index.blocks(), compressor != null, written, filterBytes,
+                layout.filterKind(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
                 Bytes.prefix(lastKey, 0, lastKeyLength), newestMicros);
     }
 
     @Override
     public void close() throws IOException {
-        arena.close();
+        filter.close();
         if (compressor != null) compressor.close();
         file.close();
     }

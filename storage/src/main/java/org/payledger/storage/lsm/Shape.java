@@ -12,32 +12,33 @@ record Shape(String name, Use use, boolean expires) {
             Stream.of(new Shape("JOURNAL", Use.LOG, false))).toList();
     static final int JOURNAL = ALL.size() - 1;
 
+    /** A finished time bucket with fewer rows than this takes too little memory to be worth false reads. */
+    static final long LARGE_BUCKET_ROWS = 2 << 20;
+    /** One key in 512 that is absent from such a run is looked for on disk all the same. */
+    static final int LARGE_BUCKET_FILTER_BITS = 9;
+
+    private static final long YOUNG_ROWS = 4 << 20;
     private static final long UNCOMPRESSED_ROWS = 2 << 20;
-    private static final long FILTERED_RECENT_ROWS = 4 << 20;
 
     /** Merges take at least {@code fanIn} runs, and leave out those of {@code settledBytes} or more. */
     enum Use {
-        /** Random keys that are nearly always absent. Only a strong filter keeps a month of runs off the disk. */
-        RANDOM(4096, 26, 6, 2L << 30),
+        /** Random keys that are nearly always absent. Only filters keep a month of runs off the disk. */
+        RANDOM(8, Long.MAX_VALUE),
         /** Keys that start with a time, so that a run's range of keys does a filter's work. */
-        TIMED(4096, 0, 16, 32L << 20),
+        TIMED(16, 32L << 20),
         /** Mostly recent keys, so only the small, young runs have filters. */
-        RECENT(2048, 10, 6, 1L << 30),
+        RECENT(8, 1L << 30),
         /** Written once and read by range. */
-        RANGES(4096, 0, 6, 1L << 30),
+        RANGES(8, 1L << 30),
         /** Rows that are read and rewritten, or deleted. */
-        REWRITTEN(1024, 12, 4, Long.MAX_VALUE),
+        REWRITTEN(4, Long.MAX_VALUE),
         /** Ascending keys whose values compress well. */
-        LOG(6144, 0, 16, 16L << 20);
+        LOG(16, 16L << 20);
 
-        final int blockBytes;
-        final int filterBitsPerKey;
         final int fanIn;
         final long settledBytes;
 
-        Use(int blockBytes, int filterBitsPerKey, int fanIn, long settledBytes) {
-            this.blockBytes = blockBytes;
-            this.filterBitsPerKey = filterBitsPerKey;
+        Use(int fanIn, long settledBytes) {
             this.fanIn = fanIn;
             this.settledBytes = settledBytes;
         }
@@ -54,21 +55,33 @@ record Shape(String name, Use use, boolean expires) {
         return new Shape(table.name(), use, table.expires());
     }
 
-    int blockBytes() {
-        return use.blockBytes;
+    /**
+     * Young runs are made to be quick, and old ones to take little memory.
+     *
+     * @param wholeBucket whether the run will be all of a finished time bucket
+     */
+    RunLayout layout(long rows, boolean wholeBucket) {
+        boolean young = rows <= YOUNG_ROWS;
+        return switch (use) {
+            case RANDOM -> {
+                if (wholeBucket && rows >= LARGE_BUCKET_ROWS)
+                    yield new RunLayout(16 << 10, false, Filter.Kind.RIBBON, LARGE_BUCKET_FILTER_BITS);
+                yield young
+                        ? RunLayout.bloom(8 << 10, false, 26)
+                        : new RunLayout(16 << 10, false, Filter.Kind.RIBBON, 16);
+            }
+            case TIMED -> RunLayout.bloom(16 << 10, false, 0);
+            case RECENT -> young ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
+            case RANGES -> RunLayout.bloom(8 << 10, false, 0);
+            // Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression.
+            case REWRITTEN -> RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
+            case LOG -> RunLayout.bloom(24 << 10, true, 0);
+        };
     }
 
-    /** Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression. */
-    boolean compressed(long rows) {
-        return use == Use.LOG || (use == Use.REWRITTEN && rows > UNCOMPRESSED_ROWS);
-    }
-
-    long filterBytes(long rows) {
-        return use == Use.RECENT && rows > FILTERED_RECENT_ROWS ? 0 : BloomFilter.bytesFor(rows, use.filterBitsPerKey);
-    }
-
-    boolean denseFilter() {
-        return use.filterBitsPerKey >= BloomFilter.DENSE_BITS_PER_KEY;
+    /** Larger memtables of the other tables would save little merging. */
+    long maxMemtableBytes() {
+        return use == Use.REWRITTEN || use == Use.RANDOM ? Long.MAX_VALUE : 24 << 20;
     }
 
     /** Whether flushed rows stay in a {@link RowCache}. */

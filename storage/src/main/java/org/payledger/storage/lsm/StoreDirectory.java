@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.function.Supplier;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -29,14 +27,14 @@ final class StoreDirectory {
     private static final String MANIFEST = "manifest";
 
     private final Path home;
-    private final Supplier<UUID> names;
+    private final LsmStorage storage;
     private final Map<String, Run> open = new HashMap<>();
     private final Set<String> listed = new HashSet<>();
     private boolean closed;
 
-    StoreDirectory(Path home, Supplier<UUID> names) {
+    StoreDirectory(Path home, LsmStorage storage) {
         this.home = home;
-        this.names = names;
+        this.storage = storage;
     }
 
     /** Reads the manifest, or writes the first one. */
@@ -75,6 +73,7 @@ final class StoreDirectory {
         } else {
             run = new Run(home.resolve(info.file()), info, this::discard);
             open.put(info.file(), run);
+            storage.addIndexBytes(info.summaryBytes());
         }
         return run;
     }
@@ -94,6 +93,7 @@ final class StoreDirectory {
     /** Opens a run that has just been written. The caller releases it. */
     Run openNew(RunInfo info) throws IOException {
         Run run = new Run(pathOf(info), info, this::discard);
+        storage.addIndexBytes(info.summaryBytes());
         synchronized (this) {
             open.put(info.file(), run);
         }
@@ -101,7 +101,7 @@ final class StoreDirectory {
     }
 
     Path newRunFile(String kind) {
-        return home.resolve(kind.toLowerCase(Locale.ROOT) + "-" + names.get() + RunInfo.SUFFIX);
+        return home.resolve(kind.toLowerCase(Locale.ROOT) + "-" + storage.newName() + RunInfo.SUFFIX);
     }
 
     /** Makes a checkpoint directory of runs that are in use. */
@@ -110,7 +110,7 @@ final class StoreDirectory {
         for (RunInfo run : manifest.runs())
             Files.createLink(target.resolve(run.file()), home.resolve(run.file()));
         Disk.sync(target);
-        manifest.write(target.resolve(names.get() + Manifest.SUFFIX));
+        manifest.write(target.resolve(storage.newName() + Manifest.SUFFIX));
     }
 
     /** Makes a manifest of runs that are in use the one at which the store opens. */
@@ -133,6 +133,7 @@ final class StoreDirectory {
     private synchronized void discard(Run run) {
         // A restore may have taken the run up again since its last user left.
         if (!run.unused() || !open.remove(run.info.file(), run)) return;
+        storage.addIndexBytes(-run.info.summaryBytes());
         try {
             run.close();
             deleteIfUnwanted(run.info.file());

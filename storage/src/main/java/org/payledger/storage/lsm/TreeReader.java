@@ -14,6 +14,8 @@ final class TreeReader {
     private final BlockCache.Access blocks;
     private final Probe probe = new Probe();
     private final long[] prefixes = new long[Prefetch.ROWS];
+    private final long[] scratch = new long[Prefetch.ROWS];
+    private final Absences absences = new Absences();
     private final Row row = new Row();
     private final long[] hashes = new long[Prefetch.ROWS];
     private final int[] addresses = new int[Prefetch.ROWS];
@@ -46,11 +48,9 @@ final class TreeReader {
     @Nullable
     Row find(byte[] key, int length) {
         probe.set(key, length);
-        if (active.find(probe, pinned == null ? Memtable.LATEST : pinned.end(), row)) return row;
-        for (int i = 0; i < layers.frozen.size(); i++) {
-            if (layers.frozen.get(i).find(probe, Memtable.LATEST, row)) return row;
-        }
-        if (layers.cache != null && layers.cache.find(probe, Memtable.LATEST, row)) return row;
+        if (findInActive()) return row;
+        if (absences.contains(probe.prefix, probe.hash)) return null;
+        if (findInOtherMemtables()) return row;
         for (int i = 0; i < layers.runs.length && probe.prefix <= layers.ceilings[i]; i++) {
             Run run = layers.runs[i];
             if (!run.mayHold(probe.prefix, probe.hash)) continue;
@@ -58,6 +58,22 @@ final class TreeReader {
             if (cursor.find(run, probe)) return cursor;
         }
         return null;
+    }
+
+    boolean holdsInMemory(byte[] key) {
+        probe.set(key, key.length);
+        return findInActive() || findInOtherMemtables();
+    }
+
+    private boolean findInActive() {
+        return active.find(probe, pinned == null ? Memtable.LATEST : pinned.end(), row);
+    }
+
+    private boolean findInOtherMemtables() {
+        for (int i = 0; i < layers.frozen.size(); i++) {
+            if (layers.frozen.get(i).find(probe, Memtable.LATEST, row)) return true;
+        }
+        return layers.cache != null && layers.cache.find(probe, Memtable.LATEST, row);
     }
 
     /**
@@ -83,14 +99,13 @@ final class TreeReader {
         for (int i = 0; i < layers.frozen.size(); i++)
             count = layers.frozen.get(i).prefetch(hashes, prefixes, count, lowest, addresses);
         if (layers.cache != null) count = layers.cache.prefetch(hashes, prefixes, count, lowest, addresses);
-        for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++) {
-            Run run = layers.runs[i];
-            run.filter.prefetch(hashes, count);
-            for (int key = 0; key < count; key++) {
-                if (run.mayHold(prefixes[key], hashes[key])) return false;
-            }
+        long suspects = 0;
+        for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
+            suspects |= layers.runs[i].mayHold(prefixes, hashes, count, scratch);
+        for (int i = 0; i < count; i++) {
+            if ((suspects >>> i & 1) == 0) absences.add(prefixes[i], hashes[i]);
         }
-        return true;
+        return suspects == 0;
     }
 
     void scan(byte[] from, RowVisitor visitor) {

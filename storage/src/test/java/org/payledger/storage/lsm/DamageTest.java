@@ -119,8 +119,8 @@ class DamageTest {
     @Test
     void anUnknownVersionIsRefusedAndNothingIsDeleted() throws IOException {
         List<Path> before = Disk.list(home());
-        new SealedFile(Manifest.FORMAT.magic(), 2).write(home().resolve("manifest"), new byte[3]);
-        assertThatThrownBy(this::readEverything).isInstanceOf(UnknownFormat.class).hasMessageContaining("version 2");
+        new SealedFile(Manifest.FORMAT.magic(), 3).write(home().resolve("manifest"), new byte[3]);
+        assertThatThrownBy(this::readEverything).isInstanceOf(UnknownFormat.class).hasMessageContaining("version 3");
         assertThat(Disk.list(home())).isEqualTo(before);
     }
 

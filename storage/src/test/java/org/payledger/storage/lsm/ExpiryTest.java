@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
@@ -74,6 +75,31 @@ class ExpiryTest {
         }
         try (DurableStore store = node.open("a")) {
             assertThat(holds(store, 0)).isTrue();
+        }
+    }
+
+    @Test
+    void aLargeBucketThatIsFinishedKeepsEveryKeyInLittleMemory() {
+        int keys = (int) Shape.LARGE_BUCKET_ROWS;
+        SimulatedStore large = new SimulatedStore(1, 1 << 28);
+        try (LsmStore store = large.open("a")) {
+            advanceTo(store, 0);
+            for (int key = 0; key < keys; key++)
+                store.put(Table.CLAIMS, key(key), Bytes.NONE);
+            large.await(store.checkpoint(1, large.path("young")));
+            advanceTo(store, 5 * 24);
+            large.settle(store);
+            large.await(store.checkpoint(2, large.path("finished")));
+        }
+        try (LsmStore store = large.open("a")) {
+            assertThat(store.usage().indexBytes()).isLessThan((long) (1.25 * keys));
+            for (int key = 0; key < keys; key += 997) {
+                Keys one = new Keys();
+                one.add(key(key), 0, Integer.BYTES);
+                assertThat(store.prefetch(Table.CLAIMS, one)).isFalse();
+                assertThat(holds(store, key)).isTrue();
+                assertThat(holds(store, keys + key)).isFalse();
+            }
         }
     }
 

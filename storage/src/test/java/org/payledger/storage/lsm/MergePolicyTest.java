@@ -12,7 +12,7 @@ class MergePolicyTest {
     private static final int FLUSHES = 2_000;
 
     private static RunInfo run(long bytes) {
-        return new RunInfo("T", "t.run", 1, 1, false, bytes, 0, false, 20, 0, 0, 0, 0);
+        return new RunInfo("T", "t.run", 1, 1, false, bytes, 0, Filter.Kind.BLOOM, 20, 0, 0, 0, 0);
     }
 
     @ParameterizedTest

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.storage.DurableStore;
 
 /** The loop that owns a store neither touches the disk nor waits for it. */
 class NeverBlocksTest {
@@ -57,6 +59,21 @@ class NeverBlocksTest {
     }
 
     @Test
+    void newWorkIsRefusedWhileIndexesFillTheirMemory() {
+        try (DurableStore small = new LsmStorage(MEMORY_BYTES, 2_000, new Random(1)).open(node.path("small"))) {
+            small.advance(1, 0, 1);
+            for (int row = 0; row < 1_000; row++)
+                small.put(Table.CLAIMS, key(row), key(row));
+            assertThat(small.congested()).isFalse();
+            small.checkpoint(1, node.path("checkpoint")).join();
+            assertThat(small.congested()).isTrue();
+            small.advance(1L << 40, 1L << 39, 1);
+            small.advance(1L << 40, 1L << 39, 1);
+            assertThat(small.congested()).isFalse();
+        }
+    }
+
+    @Test
     void rowsThatWereFetchedAreReadFromMemory() {
         for (int round = 0; round < 8; round++)
             node.await(writeUntilThereIsNoRoom());
@@ -67,6 +84,9 @@ class NeverBlocksTest {
         assertThat(store.prefetch(Table.CLAIMS, keys)).as("a new key").isTrue();
         keys.add(key(5), 0, Long.BYTES);
         assertThat(store.prefetch(Table.CLAIMS, keys)).as("an old key").isFalse();
+
+        assertThat(store.prefetchRecord(6)).isFalse();
+        assertThat(store.prefetchRecord(store.lastPosition())).isTrue();
 
         Consumer<StoreReader> reads = reader -> {
             assertThat(reader.get(Table.CLAIMS, key(5))).isEqualTo(key(5));

@@ -3,10 +3,15 @@ package org.payledger.storage.trial;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.payledger.net.NettyLoops;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
@@ -14,7 +19,7 @@ import org.payledger.storage.files.Disk;
 /**
  * One replica with a month of payments. The arguments are a directory, the number of customers, and then any of these
  * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; retry the
- * {@code first} key; {@code retry} some of the oldest at random; {@code pay=N} new payments; {@code pay=N=D}, which spreads them over D days, so that old keys may expire.
+ * {@code first} key; {@code retry} some of the oldest at random; {@code pay=N} new payments; {@code pay=N=D}, which spreads them over D days, so that old keys may expire; {@code rest=S} for S seconds, so that merges may finish.
  */
 public final class RetentionTrial {
     private static final long DAY_MICROS = 86_400_000_000L;
@@ -35,7 +40,8 @@ public final class RetentionTrial {
     public static void main(String[] arguments) throws IOException {
         Path root = Path.of(arguments[0]);
         long memory = Runtime.getRuntime().maxMemory() / 3;
-        try (DurableStore store = Storage.create(memory).open(root.resolve("store"))) {
+        try (NettyLoops loops = new NettyLoops(1, Duration.ZERO);
+                DurableStore store = Storage.create(memory).open(root.resolve("store"), loops.loops().first())) {
             RetentionTrial trial = new RetentionTrial(store, root, Integer.parseInt(arguments[1]));
             System.out.printf("open %d ms after the process began%n", ManagementFactory.getRuntimeMXBean().getUptime());
             for (String step : Arrays.asList(arguments).subList(2, arguments.length))
@@ -57,6 +63,11 @@ public final class RetentionTrial {
                         ManagementFactory.getRuntimeMXBean().getUptime());
             }
             case "retry" -> retry();
+            case "rest" -> {
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(Long.parseLong(step[1])));
+                driver.checkpoint().join();
+                System.out.println("rest: " + sizes());
+            }
             case "pay" -> pay("pay", fresh, Long.parseLong(step[1]),
                     step.length > 2 ? (long) (Double.parseDouble(step[2]) * DAY_MICROS) : 10 * Long.parseLong(step[1]));
             default -> throw new IllegalArgumentException("no step called " + step[0]);
@@ -80,6 +91,7 @@ public final class RetentionTrial {
         long began = System.nanoTime();
         for (int batch = 0; batch < nanos.length; batch++) {
             long start = System.nanoTime();
+            awaitRoom();
             driver.nowMicros += overMicros / nanos.length;
             driver.pay(firstNumber + (long) batch * ShardDriver.BATCH);
             nanos[batch] = System.nanoTime() - start;
@@ -88,6 +100,14 @@ public final class RetentionTrial {
         driver.checkpoint().join();
         System.out.printf("%s: batches %s%n  %s%n  %.0f payments/s, %.2f us of CPU each%n", name, percentiles(nanos),
                 sizes(), payments * 1e9 / (System.nanoTime() - began), (cpuNanos() - cpu) / 1e3 / payments);
+    }
+
+    private void awaitRoom() {
+        while (true) {
+            var woken = new CompletableFuture<Void>();
+            if (store.hasRoom(() -> woken.complete(null))) return;
+            woken.join();
+        }
     }
 
     private String sizes() throws IOException {
