@@ -70,7 +70,7 @@ final class BlockReader {
         if (block < firstBuffered || block >= endBuffered) fill(block);
         start = (int) (run.index.start(block) - run.index.start(firstBuffered));
         end = (int) (run.index.start(block + 1) - run.index.start(firstBuffered)) - Integer.BYTES;
-        if (Bytes.getInt(buffer, end) != RunInfo.blockChecksum(run.info.file(), block, buffer, start, end - start)) {
+        if (Bytes.getInt(buffer, end) != run.info.blockChecksum(block, buffer, start, end - start)) {
             throw run.file.damaged("block " + block + " fails its checksum");
         }
         return end - start;

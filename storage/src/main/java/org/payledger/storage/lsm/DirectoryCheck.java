@@ -118,7 +118,7 @@ final class DirectoryCheck implements FileCheck {
             for (; block < after; block++) {
                 int start = (int) (blocks.start(block) - from);
                 int end = (int) (blocks.start(block + 1) - from) - Integer.BYTES;
-                if (Bytes.getInt(bytes, end) != RunInfo.blockChecksum(run.file(), block, bytes, start, end - start))
+                if (Bytes.getInt(bytes, end) != run.blockChecksum(block, bytes, start, end - start))
                     throw new DamagedStore(path, "block " + block + " fails its checksum");
             }
         }

@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes out a tree's oldest frozen memtable. */
 final class Flush implements Job {
-    private static final int ROWS_PER_STEP = 1 << 17;
-
     private final Tree tree;
     private final Memtable memtable;
     private final long newestMicros;
@@ -29,9 +27,9 @@ final class Flush implements Job {
     public long step() throws IOException {
         if (draft == null) {
             oldest = tree.peek().runs.length == 0;
-            draft = new RunDraft(tree.directory, tree.shape, memtable.keys(), false);
+            draft = new RunDraft(tree.directory, tree.shape, memtable.keys(), false, segment());
         }
-        if (draft.copy(rows, ROWS_PER_STEP, oldest)) return 0;
+        if (draft.copy(rows, tree.shape.rowsPerStep(), oldest)) return 0;
         Run run = draft.finish(newestMicros);
         Memtable cache = tree.shape.cachesFlushed() ? nextCache() : null;
         tree.flushed(run, cache);
@@ -39,6 +37,13 @@ final class Flush implements Job {
         if (cache != null) cache.release();
         whenFlushed.run();
         return Workers.DONE;
+    }
+
+    /** A memtable of the journal never reaches across the end of a segment. */
+    private @Nullable Segment segment() {
+        return tree.shape.use() == Shape.Use.LOG && memtable.keys() == Segment.PAGES
+                ? new Segment(Segment.pageOf(memtable.mark().prefixes()[0]), Segment.PAGES)
+                : null;
     }
 
     /** Only flushes and expiry drop a cache, and they come one at a time, so the old one is still alive. */

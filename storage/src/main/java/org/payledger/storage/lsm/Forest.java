@@ -77,6 +77,7 @@ final class Forest {
         if (tail.isFull()) {
             page = Bytes.atLeast(page, tail.maxPageBytes());
             put(Shape.JOURNAL, JournalPage.key(position), Long.BYTES, page, 0, tail.drainTo(page));
+            if (Segment.endsWith(position) && active[Shape.JOURNAL].keys() > 0) freeze(Shape.JOURNAL);
         }
         reader.lastPosition = position;
         return position;

@@ -13,8 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Merge implements Job {
     private static final Logger LOG = LoggerFactory.getLogger(Merge.class);
-    private static final int ROWS_PER_STEP = 1 << 15;
-    private static final long REST_NANOS = 40_000_000;
+    private static final long REST_NANOS = 80_000_000;
     /** Its inputs cost each look-up a filter until it ends, so under heavy writes it must end soon. */
     private static final int ROWS_PER_ARRIVAL = 8;
 
@@ -23,7 +22,7 @@ final class Merge implements Job {
 
     private final Tree tree;
     private final boolean oldest;
-    private final boolean wholeBucket;
+    private final boolean whole;
     private final long rows;
     private final long arrivedBefore;
     private @Nullable RunDraft draft;
@@ -31,9 +30,12 @@ final class Merge implements Job {
     private long rowsDone;
     private int runsDone;
 
-    /** @param oldest whether the inputs include the tree's oldest run */
-    Merge(Tree tree, List<Run> inputs, boolean oldest, boolean wholeBucket) {
-        this.wholeBucket = wholeBucket;
+    /**
+     * @param oldest whether the inputs include the tree's oldest run
+     * @param whole see {@link MergePolicy.Span}
+     */
+    Merge(Tree tree, List<Run> inputs, boolean oldest, boolean whole) {
+        this.whole = whole;
         this.tree = tree;
         this.inputs = inputs;
         this.oldest = oldest;
@@ -49,8 +51,14 @@ final class Merge implements Job {
 
     @Override
     public long step() throws IOException {
-        if (draft == null) draft = new RunDraft(tree.directory, tree.shape, rows, wholeBucket);
-        if (tree.shape.use() == Shape.Use.LOG ? joinNext(draft) : mergeSome(draft))
+        boolean journal = tree.shape.use() == Shape.Use.LOG;
+        if (draft == null) {
+            draft = new RunDraft(tree.directory, tree.shape, rows, whole,
+                    journal && whole ? Segment.of(inputs.stream().map(run -> run.info).toList()) : null);
+        }
+        // Each replica's checkpoints cut the pieces' blocks differently, so a smallest segment is compressed afresh.
+        boolean copiesBlocks = journal && !(whole && rows == Segment.PAGES);
+        if (copiesBlocks ? joinNext(draft) : mergeSome(draft))
             return rowsDone > ROWS_PER_ARRIVAL * (tree.flushedRows() - arrivedBefore) ? REST_NANOS : 0;
         Run output = draft.finish(inputs.stream().mapToLong(run -> run.info.newestMicros()).max().orElseThrow());
         tree.replace(inputs, output);
@@ -66,8 +74,8 @@ final class Merge implements Job {
     private boolean mergeSome(RunDraft into) throws IOException {
         if (merged == null)
             merged = new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
-        rowsDone += ROWS_PER_STEP;
-        return into.copy(merged, ROWS_PER_STEP, oldest);
+        rowsDone += tree.shape.rowsPerStep();
+        return into.copy(merged, tree.shape.rowsPerStep(), oldest);
     }
 
     /** A merge needs room for its whole output, so it is the first to meet a full disk. Nothing is lost. */

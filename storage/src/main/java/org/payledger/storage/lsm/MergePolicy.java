@@ -4,8 +4,8 @@ import java.util.List;
 
 /** Chooses which neighbouring runs of a tree to merge next. Runs are listed newest first. */
 final class MergePolicy {
-    /** The runs from one index up to, but not including, another. */
-    record Span(int from, int to, boolean wholeBucket) {
+    /** The runs from one index up to, but not including, another. They are whole if they are all of a finished time bucket, or of a {@link Segment}. */
+    record Span(int from, int to, boolean whole) {
         static final Span NONE = new Span(0, 0, false);
 
         int size() {
@@ -20,6 +20,7 @@ final class MergePolicy {
 
     /** Never mixes an expiring table's time buckets, so that each can be dropped whole. */
     static Span choose(Shape shape, List<RunInfo> runs, Retention retention) {
+        if (shape.use() == Shape.Use.LOG) return chooseInJournal(runs);
         long bucketMicros = shape.expires() ? retention.bucketMicros() : Long.MAX_VALUE;
         for (int from = 0, to; from < runs.size(); from = to) {
             long bucket = runs.get(from).newestMicros() / bucketMicros;
@@ -36,6 +37,16 @@ final class MergePolicy {
             if (to == from) to++;
         }
         return Span.NONE;
+    }
+
+    /** Checkpoints leave the newest segment in pieces, which are joined as they pile up. */
+    private static Span chooseInJournal(List<RunInfo> runs) {
+        Span due = Segment.due(runs);
+        if (due.size() > 0) return due;
+        long segment = Segment.pageOf(runs.getFirst().highestPrefix()) / Segment.PAGES;
+        int count = ripe(Shape.Use.LOG, runs.stream()
+                .takeWhile(run -> Segment.pageOf(run.lowestPrefix()) / Segment.PAGES == segment).toList());
+        return count > 1 ? new Span(0, count, false) : Span.NONE;
     }
 
     private static boolean hasWideFilter(RunInfo run) {

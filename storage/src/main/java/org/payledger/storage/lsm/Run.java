@@ -23,10 +23,11 @@ final class Run extends Counted {
     private final Arena arena = Arena.ofShared();
     private final Consumer<Run> whenUnused;
 
-    Run(Path path, RunInfo info, Consumer<Run> whenUnused) throws IOException {
+    /** @param whenMissing throws if a missing file is no damage */
+    Run(Path path, RunInfo info, Consumer<Run> whenUnused, Runnable whenMissing) throws IOException {
         this.info = info;
         this.whenUnused = whenUnused;
-        file = new RunFile(path);
+        file = new RunFile(path, !Segment.isSealed(info.file()), whenMissing);
         try {
             MemorySegment summary = readSummary(path);
             filter = Filter.read(info, summary.asSlice(0, info.filterBytes()));
@@ -39,7 +40,7 @@ final class Run extends Counted {
 
     /** Tests every checksum in a file. */
     static void verify(Path path, RunInfo info) throws IOException {
-        Run run = new Run(path, info, _ -> {});
+        Run run = new Run(path, info, _ -> {}, () -> {});
         try {
             BlockReader reader = new BlockReader(run, BlockCache.NONE);
             for (int block = 0; block < info.blocks(); block++)

@@ -17,10 +17,11 @@ final class RunDraft implements AutoCloseable {
     private final Path file;
     private boolean kept;
 
-    RunDraft(StoreDirectory directory, Shape shape, long maxRows, boolean wholeBucket) throws IOException {
+    RunDraft(StoreDirectory directory, Shape shape, long maxRows, boolean wholeBucket, @Nullable Segment segment)
+            throws IOException {
         this.directory = directory;
         file = directory.newRunFile(shape.name());
-        writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket), file, maxRows);
+        writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket), file, maxRows, segment);
     }
 
     /**
@@ -42,7 +43,7 @@ final class RunDraft implements AutoCloseable {
     Run finish(long newestMicros) throws IOException {
         RunInfo info = writer.finish(newestMicros);
         if (info == null) return null;
-        Run run = directory.openNew(info);
+        Run run = directory.openNew(info, file);
         kept = true;
         return run;
     }

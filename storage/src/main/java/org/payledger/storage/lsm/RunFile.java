@@ -24,9 +24,14 @@ final class RunFile {
     }
 
     private final Path path;
+    private final boolean staysOpen;
+    private final Runnable whenMissing;
     private final AtomicReference<@Nullable FileChannel> idle = new AtomicReference<>();
 
-    RunFile(Path path) {
+    /** @param staysOpen false for the files that pile up with history, which must not each hold a descriptor */
+    RunFile(Path path, boolean staysOpen, Runnable whenMissing) {
+        this.staysOpen = staysOpen;
+        this.whenMissing = whenMissing;
         this.path = path;
     }
 
@@ -41,11 +46,12 @@ final class RunFile {
             try {
                 readFully(handle, offset, into);
             } finally {
-                if (!handle.isOpen() || !idle.compareAndSet(null, handle)) handle.close();
+                if (!staysOpen || !handle.isOpen() || !idle.compareAndSet(null, handle)) handle.close();
             }
         } catch (EOFException _) {
             throw damaged("the file is cut short");
         } catch (NoSuchFileException _) {
+            whenMissing.run();
             throw damaged("the file is missing");
         } catch (IOException e) {
             throw new Unreadable(path, e);

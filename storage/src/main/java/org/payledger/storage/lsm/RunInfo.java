@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
  * What the manifest says of a run. Its file is the blocks, then the filter, then the index.
  *
  * @param tree the name of its table, or of the journal
- * @param file its name, which is unique among all stores
+ * @param file its name, which fixes its contents in all stores
  * @param summaryChecksum the CRC-32C of the filter and the index
  * @param newestMicros the ledger's time at or after its last write
  */
@@ -35,10 +35,14 @@ record RunInfo(String tree, String file, long rows, int blocks, boolean compress
         return blockBytes + summaryBytes();
     }
 
+    int blockChecksum(int block, byte[] bytes, int offset, int length) {
+        return blockChecksum(Segment.stemOf(file), block, bytes, offset, length);
+    }
+
     /** A block's CRC-32C, mixed with its file and number so that an intact block in the wrong place fails too. */
-    static int blockChecksum(String file, int block, byte[] bytes, int offset, int length) {
+    static int blockChecksum(String stem, int block, byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, offset, length);
-        return (int) crc.getValue() ^ (file.hashCode() + block);
+        return (int) crc.getValue() ^ (stem.hashCode() + block);
     }
 }

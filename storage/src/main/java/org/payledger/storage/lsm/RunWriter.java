@@ -9,6 +9,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -32,6 +35,8 @@ final class RunWriter implements AutoCloseable {
     private final Shape shape;
     private final RunLayout layout;
     private final String name;
+    private final @Nullable Segment segment;
+    private final MessageDigest digest;
     private final FileChannel file;
     private final OutputStream out;
     private final Filter.Builder filter;
@@ -48,14 +53,25 @@ final class RunWriter implements AutoCloseable {
     private long written;
     private long synced;
 
-    RunWriter(Shape shape, RunLayout layout, Path path, long maxRows) throws IOException {
+    RunWriter(Shape shape, RunLayout layout, Path path, long maxRows, @Nullable Segment segment) throws IOException {
         this.shape = shape;
         this.layout = layout;
-        name = path.getFileName().toString();
+        this.segment = segment;
+        name = segment == null ? path.getFileName().toString() : segment.stem();
+        digest = sha256();
         file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        out = new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES);
+        OutputStream plain = Channels.newOutputStream(file);
+        out = new BufferedOutputStream(segment == null ? plain : new DigestOutputStream(plain, digest), BUFFER_BYTES);
         filter = layout.newFilter(maxRows, name);
         compressor = layout.compressed() ? new ZstdCompressCtx().setLevel(1) : null;
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
     }
 
     /** Rows come in ascending key order. */
@@ -152,7 +168,8 @@ final class RunWriter implements AutoCloseable {
         long indexBytes = index.writeTo(summary);
         out.flush();
         file.force(true);
-        return new RunInfo(shape.name(), name, rows, index.blocks(), compressor != null, written, filterBytes,
+        return new RunInfo(shape.name(), segment == null ? name : segment.name(digest.digest()), rows, index.blocks(),
+                compressor != null, written, filterBytes,
                 layout.filterKind(), indexBytes, (int) summary.getChecksum().getValue(), lowestPrefix,
                 Bytes.prefix(lastKey, 0, lastKeyLength), newestMicros);
     }

@@ -32,8 +32,8 @@ record Shape(String name, Use use, boolean expires) {
         RANGES(8, 1L << 30),
         /** Rows that are read and rewritten, or deleted. */
         REWRITTEN(4, Long.MAX_VALUE),
-        /** Ascending keys whose values compress well. */
-        LOG(16, 16L << 20);
+        /** The journal's pages, which compress well. They end up in {@linkplain Segment segments}. */
+        LOG(16, Long.MAX_VALUE);
 
         final int fanIn;
         final long settledBytes;
@@ -77,6 +77,11 @@ record Shape(String name, Use use, boolean expires) {
             case REWRITTEN -> RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
             case LOG -> RunLayout.bloom(24 << 10, true, 0);
         };
+    }
+
+    /** How many rows make some milliseconds of background work. */
+    int rowsPerStep() {
+        return use == Use.LOG ? 1 << 10 : 1 << 16;
     }
 
     /** Larger memtables of the other tables would save little merging. */

@@ -71,7 +71,7 @@ final class StoreDirectory {
         if (run != null) {
             run.retain();
         } else {
-            run = new Run(home.resolve(info.file()), info, this::discard);
+            run = new Run(home.resolve(info.file()), info, this::discard, this::requireOpen);
             open.put(info.file(), run);
             storage.addIndexBytes(info.summaryBytes());
         }
@@ -90,14 +90,11 @@ final class StoreDirectory {
         return run;
     }
 
-    /** Opens a run that has just been written. The caller releases it. */
-    Run openNew(RunInfo info) throws IOException {
-        Run run = new Run(pathOf(info), info, this::discard);
-        storage.addIndexBytes(info.summaryBytes());
-        synchronized (this) {
-            open.put(info.file(), run);
-        }
-        return run;
+    /** Opens a run that has just been written to a file. The caller releases it. */
+    synchronized Run openNew(RunInfo info, Path written) throws IOException {
+        // Only a segment changes its name. After a restore, an earlier copy of it may still be in use.
+        if (!written.equals(pathOf(info))) Files.move(written, pathOf(info), StandardCopyOption.ATOMIC_MOVE);
+        return open(info);
     }
 
     Path newRunFile(String kind) {

@@ -124,7 +124,7 @@ final class Tree {
             behind |= span.size() > BACKLOG_FAN_INS * shape.use().fanIn;
             if (merges.size() == MAX_MERGES || span.size() == 0) continue;
             merges.add(new Merge(this, runs.subList(from + span.from(), from + span.to()),
-                    from + span.to() == runs.size(), span.wholeBucket()));
+                    from + span.to() == runs.size(), span.whole()));
         }
         backlogged = behind;
         return List.copyOf(merges.subList(before, merges.size()));

@@ -174,7 +174,7 @@ class DamageTest {
         for (RunInfo info : Manifest.read(home().resolve("manifest")).runs()) {
             Path file = home().resolve(info.file());
             byte[] intact = Files.readAllBytes(file);
-            Run run = new Run(file, info, _ -> {});
+            Run run = new Run(file, info, _ -> {}, () -> {});
             int end = (int) run.index.start(1) - Integer.BYTES;
             for (int trial = 0; trial < 300; trial++) {
                 byte[] fuzzed = intact.clone();

@@ -75,8 +75,10 @@ class NeverBlocksTest {
 
     @Test
     void rowsThatWereFetchedAreReadFromMemory() {
-        for (int round = 0; round < 8; round++)
+        for (int round = 0; round < 8; round++) {
             node.await(writeUntilThereIsNoRoom());
+            node.await(store.export(node.path("at" + round)));
+        }
         node.settle(store);
         store.advance(1, 0, Long.MAX_VALUE);
         Keys keys = new Keys();
