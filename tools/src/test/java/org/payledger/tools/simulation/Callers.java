@@ -137,7 +137,7 @@ final class Callers implements Caller {
         int id = ids.get(random.nextInt(ids.size()));
         List<Attempt> attempts = calls.stream().map(call -> new Attempt(call, id)).toList();
         scheduler.after(travelNanos(), () -> {
-            NodeProcess node = cluster.up(id);
+            NodeProcess node = cluster.reach(id);
             if (node == null) attempts.forEach(attempt -> attempt.end(REFUSED));
             else
                 node.enter(random, gateway -> attempts.forEach(attempt -> attempt.serve(gateway)));

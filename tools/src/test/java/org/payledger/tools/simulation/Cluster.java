@@ -30,6 +30,9 @@ import org.payledger.simulator.disk.SimulatedDisk;
 
 /** The nodes of one run. Node N is on machine N. */
 final class Cluster {
+    /** No node has this address. */
+    static final int SPARE_MACHINE = 30;
+
     private static final long DAY_MICROS = 86_400_000_000L;
 
     final Simulation simulation;
@@ -42,6 +45,7 @@ final class Cluster {
     /** The map that each node was installed with. */
     private final NavigableMap<Integer, ClusterMap> installed = new TreeMap<>();
     private final Map<Integer, NodeProcess> processes = new TreeMap<>();
+    private @Nullable NodeProcess copy;
 
     Cluster(Simulation simulation, Plan plan, Diary diary) {
         this.simulation = simulation;
@@ -112,6 +116,22 @@ final class Cluster {
             diary.note("node " + id + " cannot start: " + e);
             machine.kill();
         }
+    }
+
+    /** Starts a process on the spare machine that claims to be a node. */
+    void startCopy(int id) {
+        Machine spare = machine(SPARE_MACHINE);
+        try {
+            copy = new NodeProcess(id, spare, spare.startAs(id, 1), plan, scheduler.random().split());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The process that a caller reaches under a node's name. At times that is a copy. */
+    @Nullable
+    NodeProcess reach(int id) {
+        return copy != null && copy.isUp() && copy.id == id && random.nextBoolean() ? copy : up(id);
     }
 
     /** Null unless the node is running. */

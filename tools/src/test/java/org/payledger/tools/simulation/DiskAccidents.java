@@ -92,6 +92,16 @@ final class DiskAccidents {
         cluster.demand("a cluster that is well after a swap", cluster::isWell);
     }
 
+    /** Starts an old copy of a node's directory at another address, and returns what ends it. */
+    Optional<Runnable> startCopy(int id) {
+        List<Image> old = images.get(id);
+        Machine spare = cluster.machine(Cluster.SPARE_MACHINE);
+        if (old == null || spare.process() != null) return Optional.empty();
+        spare.disk().restore(old.get(random.nextInt(old.size())).disk);
+        cluster.startCopy(id);
+        return Optional.of(spare::losePower);
+    }
+
     private Machine stopped(int id) {
         cluster.invariants.excuse(id, Excuse.FOREIGN_DISK);
         cluster.machine(id).kill();

@@ -71,6 +71,7 @@ final class Nemesis {
             case EMPTY_DISK, OLD_DISK, RESTORED_MACHINE, CLONED_DISK, ROT -> disks.forget(id, fault, anyNode())
                     .ifPresent(this::later);
             case SWAPPED_DISKS -> whenWell(() -> disks.swap(id, anyNode()));
+            case COPY_ELSEWHERE -> disks.startCopy(id).ifPresent(this::later);
             case CLOCK_JUMP -> jump(List.of(id));
             case ALL_CLOCKS_JUMP -> jump(cluster.ids());
             case ADD_NODE -> operator.addNode();

@@ -91,11 +91,12 @@ final class Operator {
         traffic.burst(50);
         scheduler.runFor(Duration.ofMillis(random.nextInt(60)));
         if (!scheduler.runUntil(() -> stuck.stream().allMatch(shard -> survives(shard, map, lost)), PATIENCE)) return;
+        List<Integer> before = IntStream.range(0, map.placements().size()).mapToObj(this::forcedQuorums).toList();
         cluster.diary.note("nodes " + lost + " are lost, and with them the quorums of " + stuck);
         lost.forEach(id -> cluster.machine(id).losePower());
         traffic.burst(5000);
         scheduler.runFor(Duration.ofMillis(random.nextInt(500, 6000)));
-        BooleanSupplier forced = () -> stuck.stream().noneMatch(shard -> cluster.leadersOf(shard).isEmpty());
+        BooleanSupplier forced = () -> stuck.stream().allMatch(shard -> forcedQuorums(shard) > before.get(shard));
         for (int tries = 0; tries < 5 && !forced.getAsBoolean(); tries++) {
             stuck.forEach(shard -> map.holdersOf(shard).stream().filter(id -> !lost.contains(id))
                     .forEach(id -> order(id, shard)));
@@ -110,6 +111,11 @@ final class Operator {
             cluster.start(id);
         }
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
+    }
+
+    private int forcedQuorums(int shard) {
+        return cluster.ids().stream().flatMap(id -> cluster.status(id, shard).stream())
+                .mapToInt(ReplicaStatus::forcedQuorums).max().orElse(0);
     }
 
     private static boolean hasNoOtherShard(int id, ClusterMap map, List<Integer> shards) {

@@ -28,7 +28,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         for (int left = random.nextInt(9); left > 0; left--)
             faults.add(Fault.values()[random.nextInt(Fault.values().length)]);
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
-                random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(12, 21), 1L << random.nextInt(17, 25),
+                random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
                 Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),
                 Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), people, faults,
                 random.nextInt(3, 13), random.nextInt(4, 24), 4 << random.nextInt(4));

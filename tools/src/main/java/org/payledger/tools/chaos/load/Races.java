@@ -6,6 +6,7 @@ import static org.payledger.tools.chaos.load.Population.newId;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.payledger.tools.chaos.history.Fact;
@@ -52,7 +53,7 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
                 new Story(8, this::newAccount), new Story(8, this::batch), new Story(8, this::wrongAccounts),
                 new Story(16, this::read), new Story(8, this::unnamedRefunds),
                 new Story(8, this::refundOfFailingPayment),
-                new Story(8, this::burst), new Story(2, this::longHold),
+                new Story(8, this::burst), new Story(2, this::longHold), new Story(1, this::manyFacts),
                 new Story(1, () -> new PayoutRace(caller, people, random).start()));
     }
 
@@ -75,6 +76,21 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
         times(1, 3, () -> soon(() -> caller.send(new Notify(newId(random), null, pay.key(), fact(pay.amount())),
                 _ -> caller.send(new ReadKey(pay.key())))));
         soon(() -> caller.send(pay, _ -> caller.send(new ReadKey(pay.key()))));
+    }
+
+    /** One payment gets more facts than fit in a row or a page, some of them before it is made. */
+    private void manyFacts() {
+        Pay pay = payment();
+        int most = 8 << random.nextInt(5);
+        Supplier<Fact> fact = () -> {
+            int number = random.nextInt(most);
+            return number % 8 == 0
+                    ? Fact.ofDispute(random.nextBoolean() ? "opened" : "lost", "dp" + number, 1 + number % 3)
+                    : Fact.ofRefund(random.nextInt(4) == 0 ? "failed" : "succeeded", "re" + number, 1 + number % 5);
+        };
+        times(0, most, () -> soon(() -> caller.send(new Notify(newId(random), null, pay.key(), fact.get()))));
+        soon(() -> whenApplied(pay,
+                id -> times(0, most, () -> soon(() -> caller.send(new Notify(newId(random), id, null, fact.get()))))));
     }
 
     private void topUp() {
