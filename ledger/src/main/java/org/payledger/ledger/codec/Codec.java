@@ -1,5 +1,7 @@
 package org.payledger.ledger.codec;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -31,10 +33,25 @@ public final class Codec<T> {
 
     /** Decodes a value that fills the array. */
     public T decode(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
+        return decode(new Decoder(bytes));
+    }
+
+    /** Decodes a value that fills the rest of a decoder. */
+    public T decode(Decoder in) {
         T value = read(in);
-        if (in.hasMore()) throw new MalformedException("bytes follow the value");
+        in.requireEnd();
         return value;
+    }
+
+    /** Reads a list of values, as a record's component is written. */
+    public List<T> readList(Decoder in) {
+        int size = in.readLength();
+        if (size == 0) return List.of();
+        List<T> values = new ArrayList<>(size);
+        while (values.size() < size) {
+            values.add(read(in));
+        }
+        return values;
     }
 
     public void write(Encoder out, T value) {

@@ -131,9 +131,7 @@ final class Coders {
 
         @Override
         public Object read(Decoder in) {
-            int ordinal = in.readByte();
-            if (ordinal >= constants.length) throw new MalformedException("unknown constant " + ordinal);
-            return constants[ordinal];
+            return in.readConstant(constants);
         }
     }
 

@@ -15,8 +15,13 @@ public final class Decoder {
     private int end;
 
     public Decoder(byte[] bytes) {
+        this(bytes, 0, bytes.length);
+    }
+
+    public Decoder(byte[] bytes, int from, int length) {
         this.bytes = bytes;
-        end = bytes.length;
+        at = from;
+        end = from + length;
     }
 
     /** Starts again, on a part of an array. */
@@ -40,6 +45,10 @@ public final class Decoder {
         return at < end;
     }
 
+    public void requireEnd() {
+        if (hasMore()) throw new MalformedException("bytes follow the value");
+    }
+
     /** Reads the next byte only if it has this value. */
     public boolean skipIf(int value) {
         boolean matches = at < end && bytes[at] == value;
@@ -55,6 +64,13 @@ public final class Decoder {
         int value = readByte();
         if (value > 1) throw new MalformedException("not a boolean: " + value);
         return value == 1;
+    }
+
+    /** Reads an enum's constant, given all of them in order. */
+    public <E> E readConstant(E[] constants) {
+        int ordinal = readByte();
+        if (ordinal >= constants.length) throw new MalformedException("unknown constant " + ordinal);
+        return constants[ordinal];
     }
 
     public int readInt() {
@@ -109,6 +125,16 @@ public final class Decoder {
         long small = readLong();
         if ((small & 1) != 0) return readLargeExact();
         return small == 0 ? Exact.ZERO : Exact.valueOf(small >> 1);
+    }
+
+    /** Reads several of {@link #readExact}'s values, each into two places of an array: its high half, then its low. */
+    public void readExacts(long[] halves, int first, int count) {
+        for (int i = first; i < first + 2 * count; i += 2) {
+            long small = readLong();
+            Exact large = (small & 1) == 0 ? null : readLargeExact();
+            halves[i] = large == null ? small >> 63 : large.high();
+            halves[i + 1] = large == null ? small >> 1 : large.low();
+        }
     }
 
     private Exact readLargeExact() {

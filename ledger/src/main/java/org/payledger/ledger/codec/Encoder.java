@@ -97,11 +97,22 @@ public final class Encoder {
 
     /** Writes a small value as twice itself, and any other as 1 followed by its two's complement. */
     public void writeExact(Exact value) {
-        if (value.fitsLong() && value.high() == value.low() >> SMALL_BITS) {
-            writeLong(value.low() << 1);
+        writeExact(value.high(), value.low());
+    }
+
+    /** Writes what {@link Decoder#readExacts} reads. */
+    public void writeExacts(long[] halves, int first, int count) {
+        for (int i = first; i < first + 2 * count; i += 2) {
+            writeExact(halves[i], halves[i + 1]);
+        }
+    }
+
+    private void writeExact(long high, long low) {
+        if (high == low >> 63 && high == low >> SMALL_BITS) {
+            writeLong(low << 1);
         } else {
             writeLong(1);
-            writeBytes(value.toBigInteger().toByteArray());
+            writeBytes(new Exact(high, low).toBigInteger().toByteArray());
         }
     }
 

@@ -9,17 +9,10 @@ public final class Accounts {
     private static final String DISPUTES = "disputes:";
     private static final String OWED = "owed:";
 
-    private record Fees(String currency, String account) {}
-
-    /** Saves each payment from making and hashing the name. Any thread's value will do. */
-    private static Fees lastFees = new Fees("", FEES);
-
     private Accounts() {}
 
     public static String fees(String currency) {
-        Fees last = lastFees;
-        if (!last.currency.equals(currency)) lastFees = last = new Fees(currency, FEES + currency);
-        return last.account;
+        return FEES + currency;
     }
 
     public static String funding(String currency) {

@@ -22,7 +22,8 @@ public final class Checks {
         }
     }
 
-    static void requireFee(long amount, long fee) {
+    /** @throws IllegalArgumentException unless these can be a payment's amount and fee */
+    public static void requireFee(long amount, long fee) {
         requireAmount(amount, 1, "amount");
         require(fee >= 0 && fee <= amount, "fee must be from 0 to amount");
     }

@@ -1,10 +1,15 @@
 package org.payledger.ledger.model;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** The ledger's two hash functions. Both are part of the storage format. */
+/** The ledger's hash functions. All but {@link #quick} are part of the storage format. */
 public final class Hashes {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private Hashes() {}
 
     public static MessageDigest sha256() {
@@ -13,6 +18,22 @@ public final class Hashes {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java platform has SHA-256", e);
         }
+    }
+
+    /** For small tables in memory. Not cryptographic. */
+    public static long quick(byte[] bytes, int from, int length) {
+        int end = from + length;
+        long hash = length;
+        if (length < Long.BYTES) {
+            for (int at = from; at < end; at++) {
+                hash = hash << Byte.SIZE ^ bytes[at];
+            }
+            return mix(hash);
+        }
+        for (int at = from; at < end - Long.BYTES; at += Long.BYTES) {
+            hash = mix(hash + (long) LONGS.get(bytes, at));
+        }
+        return mix(hash + (long) LONGS.get(bytes, end - Long.BYTES));
     }
 
     /** Spreads every input bit over the result. Not cryptographic. */

@@ -37,6 +37,10 @@ public record KeyHash(int slot, Digest digest) {
     }
 
     public static int untaggedSlot(Digest digest) {
-        return (int) digest.low() & (SlotMap.SLOTS - 1);
+        return untaggedSlot(digest.low());
+    }
+
+    public static int untaggedSlot(long digestLow) {
+        return (int) digestLow & (SlotMap.SLOTS - 1);
     }
 }

@@ -11,7 +11,7 @@ public final class CommandWriter {
     static final int CLAIM_KEY = Codec.tagOf(Command.ClaimKey.class);
     static final int EXECUTE = Codec.tagOf(Command.Execute.class);
     static final int PAYMENT = Codec.tagOf(Order.Payment.class);
-    private static final Codec<Aid> AIDS = Codec.of(Aid.class);
+    static final Codec<Aid> AIDS = Codec.of(Aid.class);
 
     private CommandWriter() {}
 

@@ -28,23 +28,27 @@ public final class FrameCheck {
     public static void commands(byte[] frame) {
         Decoder in = new Decoder(frame);
         time(Frames.open(in));
+        KeyedCommand keyed = new KeyedCommand();
         while (in.hasMore()) {
-            command(Frames.COMMANDS.read(in));
+            if (keyed.read(in)) {
+                keyed(keyed);
+            } else {
+                command(Frames.COMMANDS.read(in));
+            }
         }
+    }
+
+    private static void keyed(KeyedCommand command) {
+        slot(command.slot);
+        if (command.claims) shard(command.shard);
+        time(command.claimTime);
+        require(command.early.isEmpty(), "early facts");
+        aids(command.aids);
     }
 
     private static void command(Command command) {
         switch (command) {
-            case Command.ClaimKey claim -> {
-                key(claim.key());
-                shard(claim.shard());
-            }
-            case Command.Execute execute -> {
-                key(execute.key());
-                time(execute.claimTime());
-                require(execute.early().isEmpty(), "early facts");
-                aids(execute.aids());
-            }
+            case Command.ClaimKey _,Command.Execute _ -> keyed(KeyedCommand.of(command));
             case Command.Deliver deliver -> aids(deliver.aids());
             case Command.DeliverByKey deliver -> {
                 time(deliver.claimTime());
@@ -177,7 +181,11 @@ public final class FrameCheck {
     }
 
     private static void key(KeyHash key) {
-        require(key.slot() >= 0 && key.slot() < SlotMap.SLOTS, "a key's slot");
+        slot(key.slot());
+    }
+
+    private static void slot(int slot) {
+        require(slot >= 0 && slot < SlotMap.SLOTS, "a key's slot");
     }
 
     private static void shard(int shard) {

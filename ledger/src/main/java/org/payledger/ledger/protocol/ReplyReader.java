@@ -1,5 +1,6 @@
 package org.payledger.ledger.protocol;
 
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 
 /** Reads a frame of replies one at a time, and makes no record for the two that nearly every payment gets. */
@@ -10,6 +11,9 @@ public final class ReplyReader {
         /** A {@link Reply.Claimed} whose key has no parked notices. */
         CLAIMED, OTHER
     }
+
+    private static final int PAID_TAG = Codec.tagOf(Reply.Paid.class);
+    private static final int CLAIMED_TAG = Codec.tagOf(Reply.Claimed.class);
 
     private final Decoder in = new Decoder(new byte[0]);
     private Kind kind = Kind.OTHER;
@@ -29,11 +33,11 @@ public final class ReplyReader {
     }
 
     public Kind next() {
-        if (in.skipIf(ReplyWriter.PAID)) {
+        if (in.skipIf(PAID_TAG)) {
             position = in.readLong();
             time = in.readLong();
             kind = Kind.PAID;
-        } else if (in.skipIf(ReplyWriter.CLAIMED)) {
+        } else if (in.skipIf(CLAIMED_TAG)) {
             shard = in.readInt();
             time = in.readLong();
             kind = in.readBoolean() ? Kind.OTHER : Kind.CLAIMED;

@@ -6,18 +6,10 @@ import org.payledger.ledger.codec.Exact;
 public record Sums(Exact credits, Exact debits, Exact reserved, Exact released) {
     public static final Sums ZERO = new Sums(Exact.ZERO, Exact.ZERO, Exact.ZERO, Exact.ZERO);
 
+    /** Credits a positive amount, or debits a negative one. */
     public Sums post(long amount) {
-        return amount > 0
-                ? new Sums(credits.add(Exact.valueOf(amount)), debits, reserved, released)
-                : new Sums(credits, debits.add(Exact.valueOf(-amount)), reserved, released);
-    }
-
-    public Sums reserve(long amount) {
-        return new Sums(credits, debits, reserved.add(Exact.valueOf(amount)), released);
-    }
-
-    public Sums release(long amount) {
-        return new Sums(credits, debits, reserved, released.add(Exact.valueOf(amount)));
+        return new Sums(credits.add(Exact.valueOf(Math.max(amount, 0))),
+                debits.add(Exact.valueOf(Math.max(-amount, 0))), reserved, released);
     }
 
     public Sums plus(Sums other) {

@@ -1,80 +1,295 @@
 package org.payledger.ledger.shard;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Sums;
 
-/** This shard's part of an account, while one log entry or read works on it. */
+/**
+ * This shard's part of an account, while one log entry or read works on it. It holds an {@link AccountRow} as plain
+ * numbers and is used again for another account, so loading and storing it allocates nothing.
+ */
 final class Account {
-    final String id;
-    final byte[] key;
-    final AccountKind kind;
-    final String currency;
-    AccountRow.Role role;
-    Sums sums;
-    Counters counters;
+    private static final int AT_HOME = Codec.tagOf(AccountRow.AtHome.class);
+    private static final int AWAY = Codec.tagOf(AccountRow.Away.class);
+    private static final AccountKind[] KINDS = AccountKind.values();
+    private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
+
+    // Where each sum's two halves are in the array of them.
+    private static final int CREDITS = 0;
+    private static final int DEBITS = 2;
+    private static final int RESERVED = 4;
+    private static final int RELEASED = 6;
+    private static final int GIVEN = 8;
+    private static final int RECEIVED = 10;
+    private static final int BORROWED = 12;
+    private static final int REPAID = 14;
+    private static final int STORED_BALANCE = 16;
+
+    /** The next account with the same hash, in {@link AccountBook}. */
+    @Nullable
+    Account sibling;
+    AccountKind kind = AccountKind.CUSTOMER;
+    String currency = "";
     long lastPosition;
     long lastTime;
     int unmarked;
+    /** Whether anything was set since it was loaded or stored. */
+    boolean touched;
+    /** The row's key, and after it the row that the store holds, which is empty for a new part. */
+    byte[] bytes = new byte[96];
+    int keyLength;
+    int storedLength;
 
-    /** What the store holds; null for a new part. */
-    @Nullable
-    AccountRow stored;
-    /** Whether it has been handed out since it was last saved, and so may have changed. */
-    boolean inUse = true;
+    private final long[] sums = new long[STORED_BALANCE + 2];
+    private int era;
+    private boolean atHome;
+    private long created;
+    private long openingBalance;
+    private long creditLimit;
+    private int links;
+    private int activeLinks;
+    private AccountRow.Phase phase = AccountRow.Phase.OPEN;
+    private long epoch;
+    private long since;
 
-    Account(String id, byte[] key, AccountRow row, boolean isStored) {
-        this.id = id;
-        this.key = key;
-        kind = row.kind();
-        currency = row.currency();
-        role = row.role();
-        sums = row.sums();
-        counters = row.counters();
-        lastPosition = row.lastPosition();
-        lastTime = row.lastTime();
-        unmarked = row.unmarked();
-        stored = isStored ? row : null;
+    /** Makes this the account with an id, as yet without a row. */
+    void name(int slot, byte[] id, int from, int length) {
+        keyLength = RowKeys.SLOT_BYTES + length;
+        if (bytes.length < keyLength) bytes = new byte[2 * keyLength];
+        RowKeys.account(bytes, slot, id, from, length);
+        storedLength = 0;
     }
 
-    AccountRow row() {
-        return new AccountRow(kind, currency, role, sums, counters, lastPosition, lastTime, unmarked);
+    boolean isNamed(byte[] id, int from, int length) {
+        return Arrays.equals(bytes, RowKeys.SLOT_BYTES, keyLength, id, from, from + length);
+    }
+
+    String id() {
+        return new String(bytes, RowKeys.SLOT_BYTES, keyLength - RowKeys.SLOT_BYTES, StandardCharsets.UTF_8);
+    }
+
+    void writeId(Encoder out) {
+        out.writeBytes(bytes, RowKeys.SLOT_BYTES, keyLength - RowKeys.SLOT_BYTES);
+    }
+
+    byte[] key() {
+        return Arrays.copyOf(bytes, keyLength);
     }
 
     int slot() {
-        return RowKeys.slotOf(key);
+        return RowKeys.slotOf(bytes);
+    }
+
+    /** Starts a part that nothing has been posted to. */
+    void open(AccountKind newKind, String newCurrency, AccountRow.Role role) {
+        kind = newKind;
+        currency = newCurrency;
+        Arrays.fill(sums, 0);
+        era = 0;
+        lastPosition = 0;
+        lastTime = 0;
+        unmarked = 0;
+        setRole(role);
+    }
+
+    /** Takes a stored row, which must fill the decoder. */
+    void load(Decoder in) {
+        int from = in.position();
+        kind = in.readConstant(KINDS);
+        currency = in.readString();
+        atHome = in.skipIf(AT_HOME);
+        if (atHome) {
+            created = in.readLong();
+            openingBalance = in.readLong();
+            creditLimit = in.readLong();
+            in.readExacts(sums, BORROWED, 2);
+            links = in.readInt();
+            activeLinks = in.readInt();
+        } else if (in.skipIf(AWAY)) {
+            setAway(in.readConstant(PHASES), in.readLong(), in.readLong());
+        } else {
+            throw new MalformedException("an account has an unknown role");
+        }
+        in.readExacts(sums, CREDITS, 4);
+        era = in.readInt();
+        in.readExacts(sums, GIVEN, 2);
+        lastPosition = in.readLong();
+        lastTime = in.readLong();
+        unmarked = in.readInt();
+        in.requireEnd();
+        stored(in.array(), from, in.position() - from);
+    }
+
+    /** Writes the bytes of its {@link #row}. */
+    void write(Encoder out) {
+        out.writeByte(kind.ordinal());
+        out.writeString(currency);
+        out.writeByte(atHome ? AT_HOME : AWAY);
+        if (atHome) {
+            out.writeLong(created);
+            out.writeLong(openingBalance);
+            out.writeLong(creditLimit);
+            out.writeExacts(sums, BORROWED, 2);
+            out.writeInt(links);
+            out.writeInt(activeLinks);
+        } else {
+            out.writeByte(phase.ordinal());
+            out.writeLong(epoch);
+            out.writeLong(since);
+        }
+        out.writeExacts(sums, CREDITS, 4);
+        out.writeInt(era);
+        out.writeExacts(sums, GIVEN, 2);
+        out.writeLong(lastPosition);
+        out.writeLong(lastTime);
+        out.writeInt(unmarked);
+    }
+
+    boolean isStoredAs(byte[] row, int length) {
+        return Arrays.equals(bytes, keyLength, keyLength + storedLength, row, 0, length);
+    }
+
+    /** Notes that the store holds the account as it is now, in these bytes. */
+    void stored(byte[] row, int from, int length) {
+        if (bytes.length < keyLength + length) bytes = Arrays.copyOf(bytes, 2 * (keyLength + length));
+        System.arraycopy(row, from, bytes, keyLength, length);
+        storedLength = length;
+        set(STORED_BALANCE, balance());
+        touched = false;
+    }
+
+    /** By how much the balance differs from the stored one. */
+    Exact unstored() {
+        return balance().subtract(get(STORED_BALANCE));
+    }
+
+    AccountRow row() {
+        return new AccountRow(kind, currency, role(), sums(), counters(), lastPosition, lastTime, unmarked);
+    }
+
+    AccountRow.Role role() {
+        return atHome ? new AccountRow.AtHome(home(), links, activeLinks) : new AccountRow.Away(phase, epoch, since);
+    }
+
+    void setRole(AccountRow.Role role) {
+        touched = true;
+        atHome = role instanceof AccountRow.AtHome;
+        switch (role) {
+            case AccountRow.AtHome at -> {
+                setHome(at.home());
+                links = at.links();
+                activeLinks = at.activeLinks();
+            }
+            case AccountRow.Away away -> setAway(away.phase(), away.epoch(), away.since());
+        }
     }
 
     boolean isHome() {
-        return role instanceof AccountRow.AtHome;
+        return atHome;
     }
 
-    Home home() {
-        return atHome().home();
+    /** Whether it is the home, or a part that may be posted to. */
+    boolean isOpen() {
+        return atHome || phase == AccountRow.Phase.OPEN;
     }
 
     AccountRow.AtHome atHome() {
-        return (AccountRow.AtHome) role;
+        return (AccountRow.AtHome) role();
+    }
+
+    Home home() {
+        if (!atHome) throw new IllegalStateException(id() + " is not at home");
+        return new Home(created, openingBalance, creditLimit, get(BORROWED), get(REPAID));
     }
 
     void setHome(Home home) {
-        role = new AccountRow.AtHome(home, atHome().links(), atHome().activeLinks());
+        created = home.created();
+        openingBalance = home.openingBalance();
+        creditLimit = home.creditLimit();
+        set(BORROWED, home.borrowed());
+        set(REPAID, home.repaid());
     }
 
-    Exact debt() {
-        return isHome() ? home().debt() : Exact.ZERO;
+    Sums sums() {
+        return new Sums(get(CREDITS), get(DEBITS), get(RESERVED), get(RELEASED));
     }
 
-    Exact rights() {
-        Exact rights = sums.rights(counters);
-        return isHome() ? rights.add(Exact.valueOf(home().creditLimit())) : rights;
+    void post(long amount) {
+        Sums next = sums().post(amount);
+        set(CREDITS, next.credits());
+        set(DEBITS, next.debits());
+    }
+
+    void reserve(long amount) {
+        add(RESERVED, amount);
+    }
+
+    void release(long amount) {
+        add(RELEASED, amount);
+    }
+
+    Counters counters() {
+        return new Counters(era, get(GIVEN), get(RECEIVED));
+    }
+
+    void setCounters(Counters counters) {
+        era = counters.era();
+        set(GIVEN, counters.given());
+        set(RECEIVED, counters.received());
     }
 
     /** On a part that is not the home: takes in the home's counters. */
     void receive(Counters home) {
-        counters = counters.receive(counters.dueFrom(home));
+        setCounters(counters().receive(counters().dueFrom(home)));
+    }
+
+    Exact balance() {
+        return get(CREDITS).subtract(get(DEBITS));
+    }
+
+    Exact debt() {
+        return get(BORROWED).subtract(get(REPAID));
+    }
+
+    Exact rights() {
+        return sums().rights(counters()).add(Exact.valueOf(creditLimit));
+    }
+
+    @Override
+    public String toString() {
+        return id();
+    }
+
+    /** A part that is not the home has neither debt nor a credit limit. */
+    private void setAway(AccountRow.Phase newPhase, long newEpoch, long newSince) {
+        phase = newPhase;
+        epoch = newEpoch;
+        since = newSince;
+        creditLimit = 0;
+        set(BORROWED, Exact.ZERO);
+        set(REPAID, Exact.ZERO);
+    }
+
+    private Exact get(int sum) {
+        return new Exact(sums[sum], sums[sum + 1]);
+    }
+
+    private void set(int sum, Exact value) {
+        sums[sum] = value.high();
+        sums[sum + 1] = value.low();
+        touched = true;
+    }
+
+    private void add(int sum, long amount) {
+        set(sum, get(sum).add(Exact.valueOf(amount)));
     }
 }

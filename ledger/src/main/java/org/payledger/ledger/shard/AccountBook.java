@@ -1,89 +1,92 @@
 package org.payledger.ledger.shard;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
-import org.payledger.ledger.protocol.Sums;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Loads this shard's parts of accounts, and stores each at most twice per log entry, however often it was posted to. */
+/**
+ * Loads this shard's parts of accounts, and stores each once for many postings. The accounts that it hands out are used
+ * again after {@link #save} or {@link #forget}, so no caller may hold one across those.
+ */
 final class AccountBook {
-    private record Expected(String id, byte[] key) {}
+    /** This many fit in the processor's cache, together with the store's copies. */
+    private static final int MOST_LOADED = 512;
+    private static final int CHAINS = 4 * MOST_LOADED;
 
     final Rows<AccountRow> rows;
-
+    final ReplacedRows replaced = new ReplacedRows();
     private final Rows<AccountRow.Span> spans;
+    private final Store store;
     private final Header header;
     private final Territory territory;
     private final Recount recount;
-    private Map<String, Account> loaded = new LinkedHashMap<>();
-    /** Those loaded since {@link #saveFresh}. */
-    private final List<Account> fresh = new ArrayList<>();
-    /** Those used again after it had saved them. */
-    private final List<Account> reused = new ArrayList<>();
-    private final List<Expected> expected = new ArrayList<>();
+    private final Slice found = new Slice();
+    private final Decoder in = new Decoder(new byte[0]);
+    private final Encoder out = new Encoder(128);
+    /** The loaded accounts in order, and then spare ones. */
+    private final List<Account> pool = new ArrayList<>();
+    private int loaded;
+    /** The loaded accounts by their hashes. */
+    private final @Nullable Account[] chains = new Account[CHAINS];
     /** The debtors that this log entry has left with rights. They are sorted, so that no order of loading matters. */
     private final NavigableSet<String> ableToRepay = new TreeSet<>();
-    private int nextExpected;
-    private boolean debtorSaved;
 
     AccountBook(Store store, Header header, Territory territory, Recount recount) {
-        this.recount = recount;
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
         spans = new Rows<>(store, Table.SPANS, AccountRow.Span.class);
+        this.store = store;
         this.header = header;
         this.territory = territory;
+        this.recount = recount;
     }
 
     @Nullable
     Account find(String id) {
-        Account account = loaded.get(id);
-        if (account != null) {
-            if (!account.inUse) reused.add(account);
-            account.inUse = true;
-            return account;
-        }
-        byte[] key = keyOf(id);
-        AccountRow row = rows.get(key);
-        return row == null ? null : keep(new Account(id, key, row, true));
+        byte[] text = id.getBytes(StandardCharsets.UTF_8);
+        return find(text, 0, text.length);
     }
 
-    /** Notes that an account will be needed soon. Returns its row's key, or null if it is already loaded. */
-    byte @Nullable [] expect(String id) {
-        if (loaded.containsKey(id)) return null;
-        expected.add(new Expected(id, RowKeys.account(id)));
-        return expected.getLast().key;
-    }
-
-    /** Accounts are nearly always needed in the order in which they were expected. */
-    @SuppressWarnings("ReferenceEquality")
-    private byte[] keyOf(String id) {
-        for (int i = nextExpected; i < expected.size(); i++) {
-            if (expected.get(i).id != id) continue;
-            nextExpected = i + 1;
-            return expected.get(i).key;
+    /** Finds an account by its id in UTF-8. */
+    @Nullable
+    Account find(byte[] id, int from, int length) {
+        for (Account account = chains[chainOf(id, from, length)]; account != null; account = account.sibling) {
+            if (account.isNamed(id, from, length)) return account;
         }
-        return RowKeys.account(id);
+        Account account = spare(id, from, length);
+        if (!store.find(Table.ACCOUNTS, account.bytes, account.keyLength, found)) return null;
+        account.load(in.reset(found.bytes, found.offset, found.length));
+        return keep(account);
     }
 
     Account get(String id) {
         return Objects.requireNonNull(find(id), id);
+    }
+
+    /** The account of a row that a scan has found, to be read until the next is looked for. */
+    Account peek(Rows.Row<AccountRow> row) {
+        Account account = spare(row.key(), RowKeys.SLOT_BYTES, row.key().length - RowKeys.SLOT_BYTES);
+        account.load(new Decoder(rows.codec().encode(row.value())));
+        return account;
     }
 
     /** Finds an account, or makes it if it is built in and this is its home. */
@@ -102,19 +105,21 @@ final class AccountBook {
     }
 
     Account create(String id, AccountKind kind, String currency, AccountRow.Role role) {
-        AccountRow row = new AccountRow(kind, currency, role, Sums.ZERO, Counters.ZERO, 0, 0, 0);
-        return keep(new Account(id, RowKeys.account(id), row, false));
+        byte[] text = id.getBytes(StandardCharsets.UTF_8);
+        Account account = spare(text, 0, text.length);
+        account.open(kind, currency, role);
+        return keep(account);
     }
 
     /** A part whose home knows it in a later era is one that a forced quorum has lost. */
     Account createPart(String id, AccountKind kind, String currency, AccountRow.Away role, int era) {
         Account part = create(id, kind, currency, role);
-        if (header.follows(RuleVersion.V0_4)) part.counters = new Counters(era, Exact.ZERO, Exact.ZERO);
+        if (header.follows(RuleVersion.V0_4)) part.setCounters(new Counters(era, Exact.ZERO, Exact.ZERO));
         return part;
     }
 
     List<Link> links(Account home) {
-        return home.atHome().links() == 0 ? List.of() : Objects.requireNonNull(spans.get(home.key)).links();
+        return home.atHome().links() == 0 ? List.of() : Objects.requireNonNull(spans.get(home.key())).links();
     }
 
     @Nullable
@@ -134,90 +139,100 @@ final class AccountBook {
     }
 
     void setLinks(Account home, List<Link> links) {
-        Counters totals = new Counters(home.counters.era(), Exact.ZERO, Exact.ZERO);
+        Counters totals = new Counters(home.counters().era(), Exact.ZERO, Exact.ZERO);
         int active = 0;
         for (Link link : links) {
             totals = totals.give(link.counters().given()).receive(link.counters().received());
             if (link.frozen() == null) active++;
         }
-        home.counters = totals;
+        home.setCounters(totals);
         if (!links.isEmpty()) {
-            spans.put(home.key, new AccountRow.Span(links));
+            spans.put(home.key(), new AccountRow.Span(links));
         } else if (home.atHome().links() > 0) {
-            spans.delete(home.key);
+            spans.delete(home.key());
         }
-        home.role = new AccountRow.AtHome(home.home(), links.size(), active);
+        home.setRole(new AccountRow.AtHome(home.home(), links.size(), active));
     }
 
     HomeView view(Account home, Exact balance) {
-        return new HomeView(territory.shard, home.id, home.kind, home.currency, home.home(), home.sums, home.counters,
+        return new HomeView(territory.shard, home.id(), home.kind, home.currency, home.home(), home.sums(),
+                home.counters(),
                 links(home), balance);
     }
 
     /** The accounts that may repay debt at the end of a log entry. Earlier releases took whichever were loaded. */
     List<Account> debtors() {
-        saveAll(fresh);
-        saveAll(reused);
-        if (header.follows(RuleVersion.V0_4)) {
-            List<Account> debtors = ableToRepay.stream().map(this::get).toList();
-            ableToRepay.clear();
-            return debtors;
+        storeAll();
+        if (!header.follows(RuleVersion.V0_4)) {
+            return pool.subList(0, loaded).stream().filter(account -> account.debt().signum() > 0).toList();
         }
-        return debtorSaved
-                ? loaded.keySet().stream().map(this::get).filter(account -> account.debt().signum() > 0).toList()
-                : List.of();
+        List<Account> debtors = new ArrayList<>();
+        while (!ableToRepay.isEmpty()) {
+            debtors.add(get(ableToRepay.removeFirst()));
+        }
+        return debtors;
     }
 
-    /**
-     * Saves the accounts that were loaded since the last call, while they are still in the processor's cache. Most are
-     * not used again. No caller may hold an account across this.
-     */
-    void saveFresh() {
-        saveAll(fresh);
-        expected.clear();
-        nextExpected = 0;
+    /** Called between commands. Earlier releases' {@link #debtors} need every account to stay loaded. */
+    void saveIfFull() {
+        if (loaded >= MOST_LOADED && header.follows(RuleVersion.V0_4)) save();
     }
 
     void save() {
-        saveAll(fresh);
-        saveAll(reused);
+        storeAll();
         forget();
     }
 
     void forget() {
-        // Clearing would cost every small entry and read as much as the largest one so far.
-        if (!loaded.isEmpty()) loaded = LinkedHashMap.newLinkedHashMap(loaded.size());
-        fresh.clear();
-        reused.clear();
-        debtorSaved = false;
-    }
-
-    private void saveAll(List<Account> accounts) {
-        for (int i = 0; i < accounts.size(); i++)
-            save(accounts.get(i));
-        accounts.clear();
-    }
-
-    private void save(Account account) {
-        account.inUse = false;
-        debtorSaved |= account.debt().signum() > 0;
-        AccountRow row = account.row();
-        if (row.equals(account.stored)) return;
-        Checks.invariant(account.kind.unlimited() || account.rights().signum() >= 0, "no overdraft", account.id);
-        if (account.debt().signum() > 0 && account.rights().signum() > 0 && header.follows(RuleVersion.V0_4)) {
-            ableToRepay.add(account.id);
+        for (int i = 0; i < loaded; i++) {
+            chains[chainOf(pool.get(i))] = null;
         }
-        Exact before = account.stored == null ? Exact.ZERO : account.stored.sums().balance();
-        Exact change = account.sums.balance().subtract(before);
-        header.addToTotal(account.currency, change);
-        recount.posted(account, change);
-        rows.put(account.key, row);
-        account.stored = row;
+        loaded = 0;
+        if (pool.size() > CHAINS) pool.subList(CHAINS, pool.size()).clear();
     }
 
-    private Account keep(Account account) {
-        loaded.put(account.id, account);
-        fresh.add(account);
+    private void storeAll() {
+        for (int i = 0; i < loaded; i++) {
+            if (pool.get(i).touched) store(pool.get(i));
+        }
+    }
+
+    private void store(Account account) {
+        out.truncate(0);
+        account.write(out);
+        if (account.isStoredAs(out.array(), out.size())) return;
+        int rights = account.rights().signum();
+        Checks.invariant(account.kind.unlimited() || rights >= 0, "no overdraft", account);
+        if (account.debt().signum() > 0 && rights > 0 && header.follows(RuleVersion.V0_4))
+            ableToRepay.add(account.id());
+        header.totals.add(account.currency, account.unstored());
+        recount.posted(account);
+        replaced.note(account);
+        store.put(Table.ACCOUNTS, account.bytes, account.keyLength, out.array(), 0, out.size());
+        account.stored(out.array(), 0, out.size());
+    }
+
+    private Account spare(byte[] id, int from, int length) {
+        if (loaded == pool.size()) pool.add(new Account());
+        Account account = pool.get(loaded);
+        account.name(SlotMap.slotOf(id, from, length), id, from, length);
         return account;
+    }
+
+    /** Counts the spare account as loaded. */
+    private Account keep(Account account) {
+        int chain = chainOf(account);
+        account.sibling = chains[chain];
+        chains[chain] = account;
+        loaded++;
+        return account;
+    }
+
+    private static int chainOf(Account account) {
+        return chainOf(account.bytes, RowKeys.SLOT_BYTES, account.keyLength - RowKeys.SLOT_BYTES);
+    }
+
+    private static int chainOf(byte[] id, int from, int length) {
+        return (int) Hashes.quick(id, from, length) & (CHAINS - 1);
     }
 }

@@ -38,7 +38,7 @@ final class AccountReads {
         if (home == null || !home.isHome()) return Reply.ABSENT;
         Exact held = holds.held(home);
         if (held == null) return new Reply.Unswept(id);
-        return new Reply.Outlined(Outline.of(book.view(home, home.sums.balance()), home.sums.held().subtract(held)));
+        return new Reply.Outlined(Outline.of(book.view(home, home.balance()), home.sums().held().subtract(held)));
     }
 
     Reply homes(Query.Homes query) {
@@ -57,8 +57,7 @@ final class AccountReads {
                     next = row.key();
                     break;
                 }
-                HomeView view = view(new Account(RowKeys.accountOf(row.key()), row.key(), row.value(), true),
-                        query.asOf());
+                HomeView view = view(book.peek(row), query.asOf());
                 if (view == null) continue;
                 views.add(view);
                 links += view.links().size();
@@ -81,7 +80,7 @@ final class AccountReads {
     private @Nullable HomeView view(Account home, long asOf) {
         // See Mending.asHome.
         if (!home.isHome()) return null;
-        if (asOf == 0) return book.view(home, home.sums.balance());
+        if (asOf == 0) return book.view(home, home.balance());
         return home.home().created() > asOf ? null : book.view(home, history.balanceAt(home, asOf));
     }
 }

@@ -17,6 +17,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Parked;
@@ -58,7 +59,7 @@ final class EarlyNotices {
     private final Header header;
     private final Territory territory;
     private final Journal journal;
-    private final Keys keys;
+    private final KeyBook keys;
     private final ParkedNotices parked;
     private final OldParkedFacts old;
     private final Payments payments;
@@ -66,7 +67,7 @@ final class EarlyNotices {
     private final LostClaims lost;
     private final MessageDigest sha256 = Hashes.sha256();
 
-    EarlyNotices(LedgerRules rules, Header header, Territory territory, Journal journal, Keys keys,
+    EarlyNotices(LedgerRules rules, Header header, Territory territory, Journal journal, KeyBook keys,
             ParkedNotices parked, OldParkedFacts old, Payments payments, Anomalies anomalies, LostClaims lost) {
         this.rules = rules;
         this.header = header;
@@ -84,15 +85,20 @@ final class EarlyNotices {
         return header.follows(RuleVersion.V0_4) && parked.open(key) != null;
     }
 
+    /** Whether any notice could be waiting for an order. */
+    boolean mayAwait(KeyedCommand command) {
+        return header.parkedKeys > 0 || !command.early.isEmpty();
+    }
+
     /** Runs an order, and applies to the payment that it makes whatever waited for it. */
-    Reply around(Command.Execute command, Execution order) {
+    Reply around(KeyedCommand command, Execution order) {
         KeyHash key = command.key();
         if (!header.follows(RuleVersion.V0_4)) return aroundAsBefore(command, order);
         Queue queue = parked.open(key);
         Reply reply = order.run(queue != null && queue.disputed());
-        Recorded payment = paymentOf(reply);
+        Recorded payment = queue == null ? null : paymentOf(reply);
         if (queue != null && payment != null)
-            parked.drain(key, queue, notices -> applyAll(payment, notices, command.aids()));
+            parked.drain(key, queue, notices -> applyAll(payment, notices, command.aids));
         return reply;
     }
 
@@ -205,13 +211,13 @@ final class EarlyNotices {
         parked.add(key, page, 0);
     }
 
-    private Reply aroundAsBefore(Command.Execute command, Execution order) {
+    private Reply aroundAsBefore(KeyedCommand command, Execution order) {
         byte[] row = RowKeys.key(command.key());
-        List<Fact> facts = OldParkedFacts.union(command.early(), old.parked(row));
+        List<Fact> facts = OldParkedFacts.union(command.early, old.parked(row));
         Reply reply = order.run(facts.stream().anyMatch(fact -> fact.type().isDispute()));
         Recorded payment = facts.isEmpty() ? null : paymentOf(reply);
         if (payment != null) {
-            applyAll(payment, facts.stream().map(Notice::of).toList(), command.aids());
+            applyAll(payment, facts.stream().map(Notice::of).toList(), command.aids);
             old.unpark(row, facts, false);
         }
         return reply;
@@ -225,7 +231,8 @@ final class EarlyNotices {
         }
     }
 
-    private static @Nullable Recorded paymentOf(Reply reply) {
+    private @Nullable Recorded paymentOf(Reply reply) {
+        if (reply instanceof Reply.Paid paid) return journal.read(paid.position());
         return reply instanceof Reply.Posted(Recorded made, _) && made.cause() instanceof Cause.Payment ? made : null;
     }
 

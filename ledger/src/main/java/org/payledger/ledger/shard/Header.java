@@ -3,13 +3,10 @@ package org.payledger.ledger.shard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Checks;
@@ -43,9 +40,10 @@ public final class Header {
     /** Not stored: the rules of the log entry that is being applied. What a read answers must not depend on them. */
     RuleVersion ruleVersion = RuleVersion.LATEST;
     final Ageing ageing;
+    /** The sums of the stored balances. */
+    final CurrencyTotals totals = new CurrencyTotals();
 
     private final List<Long> openAnomalies;
-    private final Map<String, Exact> totals = new TreeMap<>();
     private final Store store;
 
     Header(Store store, LedgerRules rules) {
@@ -59,7 +57,7 @@ public final class Header {
         overduePosition = stored.overduePosition;
         parkedKeys = stored.parkedKeys;
         openAnomalies = new ArrayList<>(stored.openAnomalies);
-        stored.totals.forEach(total -> totals.put(total.currency(), total.net()));
+        stored.totals.forEach(total -> totals.add(total.currency(), total.net()));
     }
 
     public static Stored read(StoreReader store) {
@@ -111,22 +109,13 @@ public final class Header {
         openAnomalies.set(kind.ordinal(), openAnomalies(kind) + change);
     }
 
-    void addToTotal(String currency, Exact change) {
-        totals.merge(currency, change, Exact::add);
-    }
-
-    List<Total> totals() {
-        List<Total> list = new ArrayList<>();
-        totals.forEach((currency, net) -> list.add(new Total(currency, net)));
-        return list;
-    }
-
     void save() {
-        totals.forEach((currency, net) -> Checks.invariant(net.signum() == 0, "balances sum to zero", currency));
+        List<Total> sums = totals.list();
+        sums.forEach(total -> Checks.invariant(total.net().signum() == 0, "balances sum to zero", total.currency()));
         Encoder out = new Encoder(128);
         out.writeByte(FORMAT);
         CODEC.write(out, new Stored(clock, chain, sealPosition, sealTime, overduePosition, parkedKeys, openAnomalies,
-                totals()));
+                sums));
         AGEING.write(out, ageing.stored());
         store.put(Table.REGISTERS, RowKeys.HEADER, out.take());
     }

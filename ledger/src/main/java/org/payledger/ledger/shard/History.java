@@ -32,18 +32,19 @@ final class History {
     void extend(Account account, long position, long time) {
         account.lastPosition = position;
         account.lastTime = time;
+        account.touched = true;
         if (++account.unmarked == ENTRIES_PER_MARK) {
             account.unmarked = 0;
-            marks.put(RowKeys.timed(RowKeys.marks(account.id), time, position), account.sums.balance());
+            marks.put(RowKeys.timed(RowKeys.marks(account.id()), time, position), account.balance());
         }
     }
 
     Exact balanceAt(Account account, long time) {
-        if (account.lastTime <= time) return account.sums.balance();
+        if (account.lastTime <= time) return account.balance();
         Mark mark = marksAfter(account, time, LAST_POSITION, 1).getFirst();
         Exact balance = mark.balance;
-        for (Recorded later : walkBack(account.id, mark.position, 0, recorded -> recorded.time() > time)) {
-            balance = balance.subtract(Exact.valueOf(later.transaction().entryOf(account.id).amount()));
+        for (Recorded later : walkBack(account.id(), mark.position, 0, recorded -> recorded.time() > time)) {
+            balance = balance.subtract(Exact.valueOf(later.transaction().entryOf(account.id()).amount()));
         }
         return balance;
     }
@@ -53,7 +54,7 @@ final class History {
         TransactionPage page = new TransactionPage(query.limit());
         long walked = 0;
         for (Mark mark : marksAfter(account, query.afterTime(), afterPosition, query.limit() / ENTRIES_PER_MARK + 2)) {
-            for (Recorded next : walkBack(account.id, mark.position, walked, recorded -> recorded.time() > query
+            for (Recorded next : walkBack(account.id(), mark.position, walked, recorded -> recorded.time() > query
                     .afterTime() || (recorded.time() == query.afterTime() && recorded.position() > afterPosition))) {
                 if (next.time() > query.asOf()) return page.reply();
                 page.add(next);
@@ -68,12 +69,12 @@ final class History {
     private List<Mark> marksAfter(Account account, long time, long position, int count) {
         List<Mark> found = new ArrayList<>();
         if (account.lastPosition > 0) {
-            byte[] prefix = RowKeys.marks(account.id);
+            byte[] prefix = RowKeys.marks(account.id());
             found.addAll(
                     marks.page(RowKeys.timed(prefix, time, position), key -> RowKeys.startsWith(key, prefix), count)
                             .map(row -> new Mark(RowKeys.positionOf(row.key()), row.value())));
         }
-        if (found.size() < count) found.add(new Mark(account.lastPosition, account.sums.balance()));
+        if (found.size() < count) found.add(new Mark(account.lastPosition, account.balance()));
         return found;
     }
 

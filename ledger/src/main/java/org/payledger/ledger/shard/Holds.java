@@ -1,7 +1,6 @@
 package org.payledger.ledger.shard;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
@@ -49,9 +48,10 @@ final class Holds {
     /** The caller has checked the accounts and the funds. */
     Recorded place(Order.Hold order) {
         Account customer = book.get(order.customer());
-        customer.sums = customer.sums.reserve(order.amount());
-        Recorded hold = journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
-                order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()), List.of());
+        customer.reserve(order.amount());
+        journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
+                order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()));
+        Recorded hold = journal.last();
         deadlines.put(deadline(hold), new Rows.Present());
         if (header.follows(RuleVersion.V0_4)) index.add(hold);
         return hold;
@@ -76,13 +76,14 @@ final class Holds {
 
     Recorded release(Recorded hold, boolean expired) {
         end(hold, new Sequel.Released(expired));
-        return journal.append(new Cause.HoldEnd(journal.earlier(hold), (Cause.Hold) hold.cause(), expired), List.of());
+        journal.append(new Cause.HoldEnd(journal.earlier(hold), (Cause.Hold) hold.cause(), expired));
+        return journal.last();
     }
 
     void end(Recorded hold, Sequel how) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         Account customer = book.get(terms.customer());
-        customer.sums = customer.sums.release(terms.amount());
+        customer.release(terms.amount());
         journal.setSequel(hold, how);
         deadlines.delete(deadline(hold));
         if (header.follows(RuleVersion.V0_4)) index.remove(hold);
@@ -90,9 +91,9 @@ final class Holds {
 
     /** Releases an account's expired holds. Returns false if this log entry may not do all of that. */
     boolean releaseExpired(Account account) {
-        if (account.sums.held().signum() == 0 || !header.follows(RuleVersion.V0_4)) return true;
+        if (account.sums().held().signum() == 0 || !header.follows(RuleVersion.V0_4)) return true;
         if (!index.isCurrent()) catchUpIndex();
-        Rows.Page<Long> expired = index.expired(account.id, allowance);
+        Rows.Page<Long> expired = index.expired(account.id(), allowance);
         allowance -= expired.rows().size();
         expired.rows().forEach(row -> release(journal.read(RowKeys.positionOf(row.key())), true));
         return expired.next().length == 0 && index.isCurrent();
@@ -106,9 +107,9 @@ final class Holds {
     /** What an account's holds have set aside without those that have expired, or null if too many have to tell. */
     @Nullable
     Exact held(Account account) {
-        Exact held = account.sums.held();
+        Exact held = account.sums().held();
         if (held.signum() == 0) return held;
-        Exact expired = index.expiredAmount(account.id);
+        Exact expired = index.expiredAmount(account.id());
         return expired == null ? null : held.subtract(expired);
     }
 

@@ -5,9 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Recorded;
@@ -15,6 +16,7 @@ import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -22,13 +24,20 @@ import org.payledger.ledger.store.Table;
 /** The shard's transactions, their hash chain, and what has happened to each since. */
 final class Journal {
     private static final long SEAL_INTERVAL_MICROS = 1_000_000;
+    /** Records are hashed this many bytes at a time, since each call to the digest has a cost of its own. */
+    private static final int HASHED_BYTES = 4096;
+    private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
+    private static final Codec<Cause> CAUSES = Codec.of(Cause.class);
+    private static final Codec<Cause.Earlier> EARLIER = Codec.of(Cause.Earlier.class);
 
     private final int shard;
     private final Store store;
     private final Header header;
     private final Rows<Sequel> sequels;
     private final PaymentRows paymentRows;
-    private final Encoder encoder = new Encoder(256);
+    /** The latest records, which the digest has not taken yet. */
+    private final Encoder unhashed = new Encoder(256);
+    private int recordStart;
     private final MessageDigest run = Hashes.sha256();
     private boolean runStarted;
     private long keyPrefix = KeyHash.NO_PREFIX;
@@ -45,9 +54,9 @@ final class Journal {
         return store.lastPosition();
     }
 
-    /** Says which key's order is being executed from now on, or with null that none is. */
-    void executing(@Nullable KeyHash key) {
-        keyPrefix = key != null && header.follows(RuleVersion.V0_4) ? key.prefix() : KeyHash.NO_PREFIX;
+    /** Says which key's order is being executed from now on, or with {@link KeyHash#NO_PREFIX} that none is. */
+    void executing(long prefix) {
+        keyPrefix = header.follows(RuleVersion.V0_4) ? prefix : KeyHash.NO_PREFIX;
     }
 
     /** Whether this ledger issued an id that is not here, so that its key may lead to what has replaced it. */
@@ -55,30 +64,67 @@ final class Journal {
         return id.keyPrefix() != KeyHash.NO_PREFIX && find(id) == null;
     }
 
-    Recorded append(Cause cause, List<Entry> entries) {
+    /** Starts a {@link Transaction}. The caller writes its entries to the encoder, and then calls {@link #end}. */
+    Encoder begin(Cause cause) {
         // Only these can be the subject of a later request.
-        boolean nameable = cause instanceof Cause.Payment || cause instanceof Cause.Transfer
-                || cause instanceof Cause.Legs || cause instanceof Cause.Hold;
-        Transaction transaction = new Transaction(header.clock, cause, entries,
-                nameable ? keyPrefix : KeyHash.NO_PREFIX);
-        Transaction.CODEC.write(encoder, transaction);
-        byte[] bytes = encoder.take();
+        boolean nameable = cause instanceof Cause.Transfer || cause instanceof Cause.Legs
+                || cause instanceof Cause.Hold;
+        begin(nameable ? keyPrefix : KeyHash.NO_PREFIX);
+        CAUSES.write(unhashed, cause);
+        return unhashed;
+    }
+
+    /** Starts a transaction whose cause is a {@link Cause.Payment}, with an order's metadata. */
+    Encoder begin(PaymentOrder order, @Nullable Recorded hold) {
+        begin(keyPrefix);
+        unhashed.writeByte(PAYMENT);
+        unhashed.writeRaw(order.bytes, order.metadataFrom, order.metadataLength);
+        unhashed.writeBoolean(hold != null);
+        if (hold != null) EARLIER.write(unhashed, earlier(hold));
+        return unhashed;
+    }
+
+    private void begin(long prefix) {
+        if (unhashed.size() >= HASHED_BYTES) hash();
         if (!runStarted) run.update(header.chain);
         runStarted = true;
-        run.update(bytes);
-        return new Recorded(shard, store.append(bytes), transaction);
+        recordStart = unhashed.size();
+        unhashed.writeWithAdded(header.clock, prefix);
+    }
+
+    long end() {
+        return store.append(unhashed.array(), recordStart, unhashed.size() - recordStart);
+    }
+
+    /** The transaction that has just ended. */
+    Recorded last() {
+        Decoder in = new Decoder(unhashed.array(), recordStart, unhashed.size() - recordStart);
+        return new Recorded(shard, lastPosition(), Transaction.CODEC.decode(in));
+    }
+
+    /** Writes a transaction that has no entries, and returns its position. */
+    long append(Cause cause) {
+        begin(cause).writeInt(0);
+        return end();
     }
 
     /** Folds the records of the present time into the chain. Called before the clock moves. */
     void endRun() {
-        if (runStarted) header.chain = run.digest();
+        if (!runStarted) return;
+        hash();
+        header.chain = run.digest();
         runStarted = false;
+    }
+
+    private void hash() {
+        run.update(unhashed.array(), 0, unhashed.size());
+        unhashed.truncate(0);
     }
 
     /** Called first at a new time. */
     void sealIfDue() {
         if (lastPosition() > header.sealPosition && header.clock - header.sealTime >= SEAL_INTERVAL_MICROS) {
-            header.sealPosition = append(new Cause.Seal(header.chain, header.totals()), List.of()).position();
+            header.sealPosition = append(new Cause.Seal(header.chain, header.totals.list()));
             header.sealTime = header.clock;
         }
     }

@@ -1,14 +1,13 @@
 package org.payledger.ledger.shard;
 
-import java.util.List;
 import java.util.Objects;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Reply;
 
 /** The two steps of a keyed request, and the look-up of what came of one. */
@@ -16,13 +15,13 @@ final class KeyedOrders {
     private final Header header;
     private final Territory territory;
     private final Journal journal;
-    private final Keys keys;
+    private final KeyBook keys;
     private final Orders orders;
     private final EarlyNotices early;
     private final Moves moves;
     private final LostClaims lost;
 
-    KeyedOrders(Header header, Territory territory, Journal journal, Keys keys, Orders orders, EarlyNotices early,
+    KeyedOrders(Header header, Territory territory, Journal journal, KeyBook keys, Orders orders, EarlyNotices early,
             Moves moves, LostClaims lost) {
         this.header = header;
         this.territory = territory;
@@ -34,24 +33,34 @@ final class KeyedOrders {
         this.lost = lost;
     }
 
-    Reply claim(Command.ClaimKey command) {
-        KeyHash key = command.key();
-        if (!territory.owns(key.slot())) return territory.moved(key.slot());
-        byte[] row = RowKeys.key(key);
-        Claim claim = keys.claim(row);
+    Reply apply(KeyedCommand command) {
+        return command.claims ? claim(command) : execute(command, command.claimTime);
+    }
+
+    private Reply claim(KeyedCommand command) {
+        if (!territory.owns(command.slot)) return territory.moved(command.slot);
+        Claim claim = keys.claim(command);
         if (claim == null) {
             if (lost.inDoubt()) return lost.doubts();
-            claim = new Claim(command.fingerprint(), command.shard(), header.clock);
-            put(key, row, claim);
+            keys.putClaim(command);
+            if (moves.isLeaving(command.slot)) {
+                moves.claimed(command.key(), new Claim(command.fingerprint(), command.shard, header.clock));
+            }
         } else if (!claim.fingerprint().equals(command.fingerprint())) {
             return Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
         }
-        Order order = command.order();
-        if (order != null && claim.shard() == territory.shard) {
-            Reply reply = execute(new Command.Execute(key, claim.time(), order, List.of(), List.of()));
-            if (reply instanceof Reply.Posted || reply instanceof Reply.Refused) return reply;
+        int executor = claim == null ? command.shard : claim.shard();
+        long time = claim == null ? header.clock : claim.time();
+        if (command.hasOrder() && executor == territory.shard) {
+            // A claim that has just been made can have no result yet.
+            Reply reply = claim == null && header.follows(RuleVersion.V0_4)
+                    ? executeFirst(command, time)
+                    : execute(command, time);
+            if (reply instanceof Reply.Paid || reply instanceof Reply.Posted || reply instanceof Reply.Refused) {
+                return reply;
+            }
         }
-        return new Reply.Claimed(claim.shard(), claim.time(), early.hasAny(key));
+        return new Reply.Claimed(executor, time, header.parkedKeys > 0 && early.hasAny(command.key()));
     }
 
     /** Only the key's shard knows how long it will keep the key, and so whether a late execution is safe. */
@@ -59,11 +68,11 @@ final class KeyedOrders {
         KeyHash key = command.claim().key();
         byte[] row = RowKeys.key(key);
         Claim lapsed = territory.owns(key.slot()) ? keys.claim(row) : null;
-        if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(command.claim());
+        if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(KeyedCommand.of(command.claim()));
         if (lost.inDoubt()) return lost.doubts();
         if (!keys.reallyPastWindow(lapsed.time())) {
             put(key, row, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
-            return claim(command.claim());
+            return claim(KeyedCommand.of(command.claim()));
         }
         // Later than the lapsed claim, so that it wins if both are copied in a move.
         Claim refused = new Claim(lapsed.fingerprint(), territory.shard, lapsed.time() + 1);
@@ -82,7 +91,7 @@ final class KeyedOrders {
             if (lost.inDoubt()) return lost.doubts();
             put(next.key(), row, new Claim(old.fingerprint(), next.shard(), header.clock));
         }
-        return claim(next);
+        return claim(KeyedCommand.of(next));
     }
 
     Reply claimOf(long prefix) {
@@ -95,25 +104,37 @@ final class KeyedOrders {
         return Reply.ABSENT;
     }
 
-    Reply execute(Command.Execute command) {
-        if (keys.forgotten(command.claimTime())) return new Reply.Forgotten();
-        byte[] resultRow = RowKeys.result(command.claimTime(), command.key().digest());
-        KeyResult first = keys.results.get(resultRow);
+    private Reply execute(KeyedCommand command, long claimTime) {
+        if (keys.forgotten(claimTime)) return new Reply.Forgotten();
+        KeyResult first = keys.result(command, claimTime);
         if (first instanceof KeyResult.Refused(Refusal refusal)) return new Reply.Refused(refusal, true);
-        if (first != null) return new Reply.Posted(journal.read(first.position()), true);
-        if (keys.pastWindow(command.claimTime()) && header.ageing.timed()) return new Reply.Lapsed();
-        if (lost.isFenced(command.key(), command.claimTime())) return new Reply.Lapsed();
-        journal.executing(command.key());
-        Reply reply = keys.pastWindow(command.claimTime())
-                ? Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED)
-                : early.around(command, disputed -> orders.execute(command, disputed));
-        journal.executing(null);
-        if (reply instanceof Reply.Posted(Recorded recorded, _)) {
-            keys.results.put(resultRow, posted(command.key(), recorded.position()));
+        return first != null
+                ? new Reply.Posted(journal.read(first.position()), true)
+                : executeFirst(command, claimTime);
+    }
+
+    /** Executes an order whose claim has no result. */
+    private Reply executeFirst(KeyedCommand command, long claimTime) {
+        boolean late = keys.pastWindow(claimTime);
+        if ((late && header.ageing.timed()) || lost.isFenced(command.slot, claimTime)) return new Reply.Lapsed();
+        journal.executing(KeyHash.prefix(command.slot, command.keyHigh));
+        Reply reply;
+        if (late) {
+            reply = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
+        } else if (early.mayAwait(command)) {
+            reply = early.around(command, disputed -> orders.execute(command, claimTime, disputed));
+        } else {
+            reply = orders.execute(command, claimTime, false);
+        }
+        journal.executing(KeyHash.NO_PREFIX);
+        if (reply instanceof Reply.Paid paid) {
+            posted(command, claimTime, paid.position());
+        } else if (reply instanceof Reply.Posted(Recorded recorded, _)) {
+            posted(command, claimTime, recorded.position());
         } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
-            TransactionId subject = command.order().subject();
+            TransactionId subject = command.other == null ? null : command.other.subject();
             if (subject != null && journal.hasLost(subject)) return new Reply.Lost();
-            keys.results.put(resultRow, new KeyResult.Refused(refusal));
+            keys.putResult(command, claimTime, new KeyResult.Refused(refusal));
         }
         return reply;
     }
@@ -143,11 +164,13 @@ final class KeyedOrders {
         };
     }
 
-    private KeyResult posted(KeyHash key, long position) {
-        boolean needsSlot = key.slot() != KeyHash.untaggedSlot(key.digest()) && !territory.owns(key.slot());
-        return needsSlot && header.follows(RuleVersion.V0_3)
-                ? new KeyResult.Tagged(position, key.slot())
-                : new KeyResult.Posted(position);
+    private void posted(KeyedCommand command, long claimTime, long position) {
+        boolean needsSlot = command.slot != KeyHash.untaggedSlot(command.keyLow) && !territory.owns(command.slot);
+        if (needsSlot && header.follows(RuleVersion.V0_3)) {
+            keys.putResult(command, claimTime, new KeyResult.Tagged(position, command.slot));
+        } else {
+            keys.putPosted(command, claimTime, position);
+        }
     }
 
     private void put(KeyHash key, byte[] row, Claim claim) {

@@ -48,12 +48,12 @@ final class LostClaims {
     private final Header header;
     private final Territory territory;
     private final Journal journal;
-    private final Keys keys;
+    private final KeyBook keys;
     private final MessageDigest sha256 = Hashes.sha256();
     private Stored state;
     private Fences fences;
 
-    LostClaims(Store store, Header header, Territory territory, Journal journal, Keys keys) {
+    LostClaims(Store store, Header header, Territory territory, Journal journal, KeyBook keys) {
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
         this.header = header;
         this.territory = territory;
@@ -99,18 +99,18 @@ final class LostClaims {
     }
 
     /** Whether the claim may have been lost, and the key claimed again. */
-    boolean isFenced(KeyHash key, long claimTime) {
-        if (state.doubt != null && header.follows(RuleVersion.V0_4) && isDoubted(state.doubt, key, claimTime))
+    boolean isFenced(int slot, long claimTime) {
+        if (state.doubt != null && header.follows(RuleVersion.V0_4) && isDoubted(state.doubt, slot, claimTime))
             return true;
         for (int i = 0; i < fences.all.size(); i++) {
             Fence fence = fences.all.get(i);
-            if (claimTime <= fence.until && isDoubted(fence.doubt, key, claimTime)) return true;
+            if (claimTime <= fence.until && isDoubted(fence.doubt, slot, claimTime)) return true;
         }
         return false;
     }
 
-    private static boolean isDoubted(Doubt doubt, KeyHash key, long claimTime) {
-        return claimTime > doubt.after() && doubt.covers(key.slot());
+    private static boolean isDoubted(Doubt doubt, int slot, long claimTime) {
+        return claimTime > doubt.after() && doubt.covers(slot);
     }
 
     Reply doubts() {

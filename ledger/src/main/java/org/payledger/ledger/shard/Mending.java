@@ -43,7 +43,7 @@ final class Mending {
         return territory.asHome(id, () -> {
             Account orphan = header.follows(RuleVersion.V0_4) ? book.find(id) : null;
             if (orphan != null && !orphan.isHome()) {
-                orphan.role = new AccountRow.AtHome(BARE_HOME, 0, 0);
+                orphan.setRole(new AccountRow.AtHome(BARE_HOME, 0, 0));
                 book.setLinks(orphan, List.of());
                 borrowUpTo(orphan, Exact.ZERO);
             }
@@ -74,13 +74,14 @@ final class Mending {
                     new AccountRow.Away(AccountRow.Phase.RETIRING, home.link().epoch(), 0),
                     home.link().counters().era());
         }
-        if (part == null || !(part.role instanceof AccountRow.Away away)) return Reply.ABSENT;
-        if (home != null && home.link().counters().era() == part.counters.era()) {
+        if (part == null || !(part.role() instanceof AccountRow.Away away)) return Reply.ABSENT;
+        if (home != null && home.link().counters().era() == part.counters().era()) {
             Counters link = home.link().counters();
             part.receive(link);
-            part.counters = part.counters.give(forgotten(part.counters, link));
+            part.setCounters(part.counters().give(forgotten(part.counters(), link)));
             // The home then finds that it has given these too.
-            if (!part.kind.unlimited()) part.counters = part.counters.receive(part.rights().negate().max(Exact.ZERO));
+            if (!part.kind.unlimited())
+                part.setCounters(part.counters().receive(part.rights().negate().max(Exact.ZERO)));
         }
         return new Reply.Standing(part.kind, part.currency, spans.part(id),
                 away.phase() == AccountRow.Phase.OPEN);

@@ -35,14 +35,14 @@ final class Moves {
     private final Territory territory;
     private final AccountBook book;
     private final Postings postings;
-    private final Keys keys;
+    private final KeyBook keys;
     private final EarlyNotices early;
     private final LostClaims lost;
     private final MoveLog log;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
 
-    Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, Keys keys,
+    Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, KeyBook keys,
             EarlyNotices early, LostClaims lost, MoveLog log) {
         this.lost = lost;
         this.log = log;
@@ -110,9 +110,13 @@ final class Moves {
         return leaving != null && leaving.overlaps(move) ? Reply.LATER : action.get();
     }
 
-    void claimed(KeyHash key, Claim claim) {
+    boolean isLeaving(int slot) {
         Move move = territory.leaving();
-        if (move != null && move.covers(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
+        return move != null && move.covers(slot);
+    }
+
+    void claimed(KeyHash key, Claim claim) {
+        if (isLeaving(key.slot())) keep('c', RowKeys.key(key), new Parcel.OfClaim(key, claim));
     }
 
     /** Takes a claim that a forced quorum lost. If its slot is leaving, it goes too. */
@@ -121,8 +125,12 @@ final class Moves {
         if (header.follows(RuleVersion.V0_4)) claimed(key, claim);
     }
 
+    void noteCopying(Move move) {
+        if (move.equals(territory.leaving())) copiedAt = header.clock;
+    }
+
     Reply claims(Move move, byte[] cursor) {
-        copiedAt = header.clock;
+        noteCopying(move);
         Rows.Page<Claim> page = page(keys.claims, move, cursor);
         List<Parcel> parcels = new ArrayList<>();
         if (cursor.length == 0) parcels.add(new Parcel.OfGaps(header.ageing.bequest(header.clock)));
@@ -210,18 +218,19 @@ final class Moves {
         Home home = account.home();
         List<Link> links = new ArrayList<>(book.links(account));
         Exact rights = account.rights();
-        Counters counters = new Counters(account.counters.era() + 1, account.counters.given(),
-                account.counters.received().add(Exact.valueOf(home.creditLimit())));
+        Counters counters = new Counters(account.counters().era() + 1, account.counters().given(),
+                account.counters().received().add(Exact.valueOf(home.creditLimit())));
         counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
-        if (home.debt().signum() > 0) postings.debts.delete(account.key);
+        if (home.debt().signum() > 0) postings.debts.delete(account.key());
         book.setLinks(account, List.of());
-        account.counters = counters;
+        account.setCounters(counters);
 
-        boolean holding = account.sums.held().signum() > 0;
-        account.role = new AccountRow.Away(holding ? AccountRow.Phase.OPEN : AccountRow.Phase.RETIRED, 0, header.clock);
+        boolean holding = account.sums().held().signum() > 0;
+        account.setRole(
+                new AccountRow.Away(holding ? AccountRow.Phase.OPEN : AccountRow.Phase.RETIRED, 0, header.clock));
         links.add(new Link(territory.shard, 0, counters.mirrored(),
-                holding ? null : new Link.Frozen(account.sums, account.lastTime)));
-        return new Parcel.OfHome(account.id, account.kind, account.currency, home, links);
+                holding ? null : new Link.Frozen(account.sums(), account.lastTime)));
+        return new Parcel.OfHome(account.id(), account.kind, account.currency, home, links);
     }
 
     /** Dropping the link to this shard hands it whatever was on its way in either direction. */
@@ -233,9 +242,9 @@ final class Moves {
         } else if (account.isHome()) {
             if (!header.follows(RuleVersion.V0_4)) return;
             // After a forced quorum the source may pack it again, and differently.
-            if (account.debt().signum() > 0) postings.debts.delete(account.key);
+            if (account.debt().signum() > 0) postings.debts.delete(account.key());
         }
-        account.role = role;
+        account.setRole(role);
         book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != territory.shard).toList());
         Exact lacking = account.rights().negate();
         if (lacking.signum() > 0 && !account.kind.unlimited()) {
@@ -243,7 +252,7 @@ final class Moves {
             Link link = Objects.requireNonNull(book.link(account, source));
             book.setLink(account, link.with(link.counters().receive(lacking)));
         }
-        if (account.debt().signum() > 0) postings.debts.put(account.key, new Rows.Present());
+        if (account.debt().signum() > 0) postings.debts.put(account.key(), new Rows.Present());
     }
 
     private void keep(char kind, byte[] key, Parcel parcel) {

@@ -70,7 +70,7 @@ final class OldPayments {
         Pairing pairing = order.refund().isEmpty() && known == null && header.ageing.timed()
                 ? payment.pairing().request(id)
                 : payment.pairing();
-        return advance(payment, facts.join(fact), pairing, account -> !account.equals(terms.merchant()),
+        return advance(payment, facts.join(fact), pairing, account -> !account.id().equals(terms.merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), aids);
     }
 
@@ -139,7 +139,7 @@ final class OldPayments {
         return ids;
     }
 
-    private Reply advance(Tracked payment, Facts reported, Pairing pairing, Predicate<String> forced,
+    private Reply advance(Tracked payment, Facts reported, Pairing pairing, Predicate<Account> forced,
             Function<Cause.Earlier, Cause> cause, List<Aid> aids) {
         Recorded first = payment.recorded();
         List<Leg> legs = PaymentTerms.of(first).change(payment.facts().totals(), pairing.resolve(reported).totals());

@@ -1,6 +1,8 @@
 package org.payledger.ledger.shard;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
@@ -9,28 +11,32 @@ import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Leg;
-import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
-import org.payledger.ledger.model.PaymentTerms;
-import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.protocol.Aid;
-import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Reply;
 
 /** What each kind of order does. An order either posts, or is refused, or says what it lacks. */
 final class Orders {
     private static final List<AccountKind> PAYMENT_KINDS = List.of(AccountKind.CUSTOMER, AccountKind.MERCHANT);
+    private static final int PAYMENT_LEGS = 3;
 
+    private final Header header;
     private final AccountBook book;
     private final Journal journal;
     private final Postings postings;
     private final Holds holds;
     private final Payments payments;
+    /** The id of the fee account that was last used, in UTF-8, and its currency. */
+    private byte[] fees = {};
+    private @Nullable String feesCurrency;
 
-    Orders(AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments) {
+    Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments) {
+        this.header = header;
         this.book = book;
         this.journal = journal;
         this.postings = postings;
@@ -38,12 +44,21 @@ final class Orders {
         this.payments = payments;
     }
 
-    Reply execute(Command.Execute command, boolean disputed) {
-        List<Aid> aids = command.aids();
-        return switch (command.order()) {
-            case Order.Payment order -> pay(
-                    new PaymentTerms(order.customer(), order.merchant(), order.amount(), order.fee(), order.currency()),
-                    order.metadata(), null, disputed, aids);
+    /** @param disputed whether a dispute waits, so that a payment must also be able to post to {@code disputes:} */
+    Reply execute(KeyedCommand command, long claimTime, boolean disputed) {
+        if (!command.pays) return execute(Objects.requireNonNull(command.other), command, claimTime, disputed);
+        Reply obstacle = pay(command.payment, null, disputed, command.aids);
+        if (obstacle != null) return obstacle;
+        // The sender takes the id to have its key's prefix, which earlier releases' rules do not give it.
+        return header.follows(RuleVersion.V0_4)
+                ? new Reply.Paid(journal.lastPosition(), header.clock)
+                : new Reply.Posted(journal.last(), false);
+    }
+
+    private Reply execute(Order other, KeyedCommand command, long claimTime, boolean disputed) {
+        List<Aid> aids = command.aids;
+        return switch (other) {
+            case Order.Payment _ -> throw new IllegalStateException("a payment is read in place");
             case Order.Transfer order -> post(_ -> new Cause.Transfer(order.metadata()),
                     Postings.move(order.from(), order.to(), order.currency(), order.amount()), aids);
             case Order.Legs order -> post(_ -> new Cause.Legs(order.metadata()), order.legs(), aids);
@@ -51,7 +66,7 @@ final class Orders {
             case Order.Capture order -> holds.whileOpen(order.hold(), hold -> capture(hold, order, disputed, aids));
             case Order.Release order -> holds.whileOpen(order.hold(),
                     hold -> new Reply.Posted(holds.release(hold, false), false));
-            case Order.Refund order -> payments.refund(order, command);
+            case Order.Refund order -> payments.refund(order, command.key(), claimTime, aids);
             case Order.Reversal order -> reverse(order, aids);
         };
     }
@@ -67,29 +82,37 @@ final class Orders {
         List<Leg> legs = Postings.move(Accounts.funding(definition.currency()), definition.id(), definition.currency(),
                 definition.openingBalance());
         boolean funded = definition.openingBalance() > 0;
-        Reply obstacle = funded ? postings.unusable(legs.subList(0, 1), List.of(), aids) : null;
+        Reply obstacle = funded ? postings.unusable(postings.begin().of(legs).keep(1), List.of(), aids) : null;
         if (obstacle != null) return obstacle;
         book.createHome(definition);
-        if (funded) postings.post(new Cause.Opening(), legs);
+        if (funded) postings.post(journal.begin(new Cause.Opening()), postings.begin().of(legs));
         return new Reply.Created(false);
     }
 
-    private Reply pay(PaymentTerms terms, Metadata metadata, @Nullable Recorded hold, boolean disputed,
-            List<Aid> aids) {
-        List<Leg> legs = terms.legs(terms.shares(PaymentTotals.NONE));
+    /** Posts a payment and returns null, or returns what stands in its way. */
+    private @Nullable Reply pay(PaymentOrder order, @Nullable Recorded hold, boolean disputed, List<Aid> aids) {
+        String currency = order.currency;
+        if (!currency.equals(feesCurrency)) {
+            fees = Accounts.fees(currency).getBytes(StandardCharsets.UTF_8);
+            feesCurrency = currency;
+        }
+        Posting legs = postings.begin()
+                .add(order.bytes, order.customerFrom, order.customerLength, currency, -order.amount)
+                .add(order.bytes, order.merchantFrom, order.merchantLength, currency, order.amount - order.fee)
+                .add(fees, 0, fees.length, currency, order.fee);
+        legs.line(Cause.Payment.MERCHANT).inHistory = true;
         // Early facts are applied with the payment, whose own credits pay for them; they can lack only an open account.
-        Reply obstacle = postings.unusable(disputed ? terms.legs(new PaymentTerms.Shares(0, 0, 0, 1)) : legs,
-                PAYMENT_KINDS, aids);
+        if (disputed) legs.add(Accounts.disputes(currency), currency, 0);
+        Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, aids);
+        legs.keep(PAYMENT_LEGS);
         if (obstacle == null && hold == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, aids);
-        if (obstacle != null) return obstacle;
-        Recorded payment = postings.post(new Cause.Payment(metadata, hold == null ? null : journal.earlier(hold)),
-                legs);
-        if (hold != null) holds.end(hold, new Sequel.Captured(payment.id()));
-        return new Reply.Posted(payment, false);
+        if (obstacle == null) postings.post(journal.begin(order, hold), legs);
+        return obstacle;
     }
 
     private Reply hold(Order.Hold order, List<Aid> aids) {
-        List<Leg> legs = Postings.move(order.customer(), order.merchant(), order.currency(), order.amount());
+        Posting legs = postings.begin()
+                .of(Postings.move(order.customer(), order.merchant(), order.currency(), order.amount()));
         Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, aids);
         if (obstacle == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, aids);
         return obstacle != null ? obstacle : new Reply.Posted(holds.place(order), false);
@@ -99,8 +122,12 @@ final class Orders {
         Cause.Hold terms = (Cause.Hold) hold.cause();
         if (holds.isInDoubt(terms)) return new Reply.Leapt();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
-        return pay(new PaymentTerms(terms.customer(), terms.merchant(), order.amount(), order.fee(), terms.currency()),
-                order.metadata(), hold, disputed, aids);
+        Reply obstacle = pay(PaymentOrder.of(new Order.Payment(terms.customer(), terms.merchant(), order.amount(),
+                order.fee(), terms.currency(), order.metadata())), hold, disputed, aids);
+        if (obstacle != null) return obstacle;
+        Recorded payment = journal.last();
+        holds.end(hold, new Sequel.Captured(payment.id()));
+        return new Reply.Posted(payment, false);
     }
 
     private Reply reverse(Order.Reversal order, List<Aid> aids) {

@@ -170,7 +170,7 @@ public final class ParkedNotices {
         return RowKeys.concat(prefix('n', key), RowKeys.position(number));
     }
 
-    private static byte[] queueKey(KeyHash key) {
+    static byte[] queueKey(KeyHash key) {
         return RowKeys.concat(KEYS, RowKeys.key(key));
     }
 

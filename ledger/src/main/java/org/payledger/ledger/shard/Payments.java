@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
@@ -23,7 +24,6 @@ import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
-import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
@@ -75,9 +75,7 @@ final class Payments {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, aids);
         }
-        if (tracked.sequel() == null && notice instanceof Notice.Plain(Fact fact, _) && fact.equals(Fact.SUCCEEDED)) {
-            return confirm(tracked.recorded());
-        }
+        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(tracked.recorded());
         Stored payment = load(tracked);
         boolean misfit = misfit(payment, notice);
         // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
@@ -105,12 +103,12 @@ final class Payments {
     }
 
     /** Unlike a fact, this may be refused: it must fit the payment and the merchant's funds. */
-    Reply refund(Order.Refund order, Command.Execute command) {
+    Reply refund(Order.Refund order, KeyHash key, long claimTime, List<Aid> aids) {
         Tracked tracked = journal.findPayment(order.payment());
         if (tracked == null) return Reply.Refused.of(Refusal.Reason.PAYMENT_NOT_FOUND);
         boolean named = !order.refund().isEmpty();
-        String id = named ? order.refund() : madeUpId(command.key().digest(), command.claimTime());
-        if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, order, command.aids());
+        String id = named ? order.refund() : madeUpId(key.digest(), claimTime);
+        if (!header.follows(RuleVersion.V0_4)) return old.refund(tracked, id, order, aids);
         Stored payment = load(tracked);
         PaymentDraft draft = draft(payment);
         PaymentPart.Refund known = draft.refund(id);
@@ -130,8 +128,8 @@ final class Payments {
                 || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
-        return advance(payment, draft, after, account -> !account.equals(payment.terms.merchant()),
-                earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), command.aids());
+        return advance(payment, draft, after, account -> !account.id().equals(payment.terms.merchant()),
+                earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), aids);
     }
 
     /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
@@ -153,6 +151,11 @@ final class Payments {
         return parts > query.mostParts() ? new Reply.Large(parts) : viewed(new Reply.Found(payment));
     }
 
+    /** Whether a notice says no more than that its payment succeeded. */
+    static boolean onlyConfirms(Notice notice) {
+        return notice instanceof Notice.Plain(Fact fact, _) && fact.equals(Fact.SUCCEEDED);
+    }
+
     static boolean isDone(Reply applied) {
         return applied instanceof Reply.Ok || applied instanceof Reply.Contradicted;
     }
@@ -163,9 +166,9 @@ final class Payments {
 
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */
     private Reply confirm(Recorded payment) {
-        Recorded recorded = postings.post(new Cause.Notification(journal.earlier(payment), Fact.SUCCEEDED), List.of());
+        long position = journal.append(new Cause.Notification(journal.earlier(payment), Fact.SUCCEEDED));
         journal.setSequel(payment,
-                new Sequel.Known(Facts.SUCCEEDED, List.of(recorded.position() - payment.position())));
+                new Sequel.Known(Facts.SUCCEEDED, List.of(position - payment.position())));
         overdue.heardOf(payment);
         return Reply.OK;
     }
@@ -182,7 +185,7 @@ final class Payments {
         return true;
     }
 
-    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Predicate<String> forced,
+    private Reply advance(Stored payment, PaymentDraft draft, Binding after, Predicate<Account> forced,
             Function<Cause.Earlier, Cause> cause, List<Aid> aids) {
         Binding before = payment.binding();
         List<Leg> legs = payment.terms.change(before.totals(), after.totals());

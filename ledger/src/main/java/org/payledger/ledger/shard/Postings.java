@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Checks;
-import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
@@ -27,8 +27,8 @@ import org.payledger.ledger.store.Table;
  * return what stands in the way, or null.
  */
 final class Postings {
-    static final Predicate<String> VOLUNTARY = _ -> false;
-    static final Predicate<String> FORCED = _ -> true;
+    static final Predicate<Account> VOLUNTARY = _ -> false;
+    static final Predicate<Account> FORCED = _ -> true;
 
     private static final Exact LARGEST_REPAYMENT = Exact.valueOf(1L << 62);
 
@@ -40,6 +40,9 @@ final class Postings {
     private final Journal journal;
     private final History history;
     private final Holds holds;
+    private final Posting posting = new Posting();
+    /** Borrowing and repaying happen while another posting is being checked. */
+    private final Posting loan = new Posting();
 
     Postings(Store store, Header header, Territory territory, AccountBook book, Journal journal, History history,
             Holds holds) {
@@ -52,28 +55,34 @@ final class Postings {
         this.history = history;
     }
 
+    /** The posting to fill for the next transaction. It has no legs. */
+    Posting begin() {
+        return posting.keep(0);
+    }
+
     /** Checks that each account exists, is open here and has its leg's currency, and the first ones' kinds. */
     @Nullable
-    Reply unusable(List<Leg> legs, List<AccountKind> kinds, List<Aid> aids) {
-        List<String> unopened = new ArrayList<>();
+    Reply unusable(Posting legs, List<AccountKind> kinds, List<Aid> aids) {
+        List<String> unopened = null;
         Reply mismatch = null;
         for (int i = 0; i < legs.size(); i++) {
-            String id = legs.get(i).account();
-            Account account = book.findOrBuiltIn(id);
-            if (account == null && (territory.owns(SlotMap.slotOf(id)) || aids.contains(new Aid.Unknown(id)))) {
-                return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, id);
-            } else if (account == null
-                    || (account.role instanceof AccountRow.Away away && away.phase() != AccountRow.Phase.OPEN)) {
-                unopened.add(id);
+            Posting.Line leg = legs.line(i);
+            Account account = book.find(leg.text, leg.from, leg.length);
+            if (account == null) account = book.findOrBuiltIn(leg.id());
+            leg.account = account;
+            if (account == null && isUnknown(leg.id(), aids)) {
+                return Reply.Refused.of(Refusal.Reason.ACCOUNT_NOT_FOUND, leg.id());
+            } else if (account == null || !account.isOpen()) {
+                unopened = with(unopened, leg.id());
             } else if (account.isHome() && !territory.owns(account.slot())) {
                 return Reply.LATER;
             } else if (mismatch == null && i < kinds.size() && account.kind != kinds.get(i)) {
-                mismatch = Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, id);
-            } else if (mismatch == null && !account.currency.equals(legs.get(i).currency())) {
-                mismatch = Reply.Refused.of(Refusal.Reason.CURRENCY_MISMATCH, id);
+                mismatch = Reply.Refused.of(Refusal.Reason.WRONG_ACCOUNT_KIND, leg.id());
+            } else if (mismatch == null && !account.currency.equals(leg.currency)) {
+                mismatch = Reply.Refused.of(Refusal.Reason.CURRENCY_MISMATCH, leg.id());
             }
         }
-        return unopened.isEmpty() ? mismatch : new Reply.Unopened(territory.shard, unopened);
+        return unopened == null ? mismatch : new Reply.Unopened(territory.shard, unopened);
     }
 
     /**
@@ -81,98 +90,103 @@ final class Postings {
      * voluntary debit and borrows what a forced one lacks.
      */
     @Nullable
-    Reply unfunded(List<Leg> legs, Predicate<String> forced, List<Aid> aids) {
-        List<Reply.Lacking.Shortage> needs = new ArrayList<>();
-        List<Leg> indebting = new ArrayList<>();
-        for (Leg leg : legs) {
-            if (leg.amount() >= 0) continue;
-            Account account = book.get(leg.account());
+    Reply unfunded(Posting legs, Predicate<Account> forced, List<Aid> aids) {
+        List<Reply.Lacking.Shortage> needs = null;
+        List<Posting.Line> indebting = null;
+        for (int i = 0; i < legs.size(); i++) {
+            Posting.Line leg = legs.line(i);
+            if (leg.amount >= 0) continue;
+            Account account = accountOf(leg);
             if (account.kind.unlimited()) continue;
-            long debit = -leg.amount();
-            boolean isForced = forced.test(account.id);
-            Exact debt = isForced ? Exact.ZERO : account.debt();
-            Exact needed = Exact.valueOf(debit).add(debt);
-            boolean swept = needed.compareTo(account.rights()) <= 0 || holds.releaseExpired(account);
-            Exact missing = needed.subtract(account.rights());
-            boolean lacks = missing.signum() > 0;
-            if (lacks && !swept) return Reply.LATER;
+            long debit = -leg.amount;
+            boolean isForced = forced.test(account);
+            boolean repays = !isForced && account.debt().signum() > 0;
+            boolean lacks = missing(account, debit, repays).signum() > 0;
+            if (lacks) {
+                boolean swept = holds.releaseExpired(account);
+                lacks = missing(account, debit, repays).signum() > 0;
+                if (lacks && !swept) return Reply.LATER;
+            }
             if (!lacks && (account.isHome() || isForced || isSolvent(aids, account, debit))) {
-                if (debt.signum() > 0) indebting.add(leg);
+                if (repays) indebting = with(indebting, leg);
                 continue;
             }
             boolean certain = (account.isHome() && account.atHome().activeLinks() == 0)
-                    || isShort(aids, account.id, debit, isForced);
-            if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id);
+                    || isShort(aids, account.id(), debit, isForced);
+            if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id());
             if (certain && account.isHome()) {
-                indebting.add(leg);
+                indebting = with(indebting, leg);
             } else {
-                needs.add(need(account, debit, missing, isForced));
+                needs = with(needs, need(account, debit, missing(account, debit, repays), isForced));
             }
         }
-        if (!needs.isEmpty()) return new Reply.Lacking(territory.shard, needs);
-        for (Leg leg : indebting) {
-            Account account = book.get(leg.account());
-            if (forced.test(account.id)) {
-                borrowUpTo(account, Exact.valueOf(-leg.amount()));
-            } else {
-                repay(account);
-            }
-        }
+        if (needs != null) return new Reply.Lacking(territory.shard, needs);
+        if (indebting != null) indebting.forEach(leg -> borrowOrRepay(leg, forced));
         return null;
     }
 
     /** Both checks, for accounts of any kind. */
     @Nullable
-    Reply obstacle(List<Leg> legs, Predicate<String> forced, List<Aid> aids) {
-        Reply unusable = unusable(legs, List.of(), aids);
-        return unusable != null ? unusable : unfunded(legs, forced, aids);
+    Reply obstacle(List<Leg> legs, Predicate<Account> forced, List<Aid> aids) {
+        Reply unusable = unusable(posting.of(legs), List.of(), aids);
+        return unusable != null ? unusable : unfunded(posting, forced, aids);
     }
 
     Recorded post(Cause cause, List<Leg> legs) {
-        Checks.invariant(Leg.balanced(legs), "a transaction sums to zero", legs);
+        post(journal.begin(cause), posting.of(legs));
+        return journal.last();
+    }
+
+    /** Ends the record that the journal has begun with the posting's entries, and returns its position. */
+    long post(Encoder record, Posting legs) {
+        Checks.invariant(legs.isBalanced(), "a transaction sums to zero", legs);
         long position = journal.lastPosition() + 1;
-        Account[] accounts = new Account[legs.size()];
-        Entry[] entries = new Entry[legs.size()];
-        for (int i = 0; i < entries.length; i++) {
-            Leg leg = legs.get(i);
-            accounts[i] = book.get(leg.account());
-            long last = inHistory(cause, i, leg) ? accounts[i].lastPosition : 0;
-            entries[i] = new Entry(leg.account(), leg.currency(), leg.amount(), last == 0 ? 0 : position - last);
+        record.writeInt(legs.size());
+        for (int i = 0; i < legs.size(); i++) {
+            Posting.Line leg = legs.line(i);
+            Account account = accountOf(leg);
+            account.writeId(record);
+            record.writeString(leg.currency);
+            record.writeLong(leg.amount);
+            record.writeLong(leg.inHistory && account.lastPosition != 0 ? position - account.lastPosition : 0);
         }
-        Recorded recorded = journal.append(cause, List.of(entries));
-        for (int i = 0; i < entries.length; i++) {
-            if (!inHistory(cause, i, legs.get(i))) continue;
-            accounts[i].sums = accounts[i].sums.post(entries[i].amount());
-            history.extend(accounts[i], position, recorded.time());
+        journal.end();
+        for (int i = 0; i < legs.size(); i++) {
+            Posting.Line leg = legs.line(i);
+            if (!leg.inHistory) continue;
+            Account account = accountOf(leg);
+            account.post(leg.amount);
+            history.extend(account, position, header.clock);
         }
-        return recorded;
+        return position;
     }
 
     Reply.Lacking.Shortage need(Account account, long debit, Exact missing, boolean forced) {
-        HomeView home = account.isHome() ? book.view(account, account.sums.balance()) : null;
-        return new Reply.Lacking.Shortage(new Need(account.id, debit, missing, forced, account.counters, home),
-                account.sums.earned());
+        HomeView home = account.isHome() ? book.view(account, account.balance()) : null;
+        return new Reply.Lacking.Shortage(new Need(account.id(), debit, missing, forced, account.counters(), home),
+                account.sums().earned());
     }
 
     /** On a home: borrows from {@code owed:} until its rights reach an amount. */
     void borrowUpTo(Account account, Exact rights) {
         long amount = rights.subtract(account.rights()).min(LARGEST_REPAYMENT).max(Exact.ZERO).longValueExact();
         if (amount == 0) return;
-        String owed = Accounts.owed(account.id);
+        String owed = Accounts.owed(account.id());
         if (book.find(owed) == null)
             book.createHome(new AccountDefinition(owed, AccountKind.OWED, account.currency, 0, 0));
-        post(new Cause.Shortfall(), move(owed, account.id, account.currency, amount));
+        post(journal.begin(new Cause.Shortfall()), loan.of(move(owed, account.id(), account.currency, amount)));
         account.setHome(account.home().borrow(amount));
-        debts.put(account.key, new Rows.Present());
+        debts.put(account.key(), new Rows.Present());
     }
 
     /** On a home: repays as much debt as its own rights allow. */
     void repay(Account account) {
         while (account.debt().signum() > 0 && account.rights().signum() > 0) {
             long amount = account.debt().min(account.rights()).min(LARGEST_REPAYMENT).longValueExact();
-            post(new Cause.Repayment(), move(account.id, Accounts.owed(account.id), account.currency, amount));
+            post(journal.begin(new Cause.Repayment()),
+                    loan.of(move(account.id(), Accounts.owed(account.id()), account.currency, amount)));
             account.setHome(account.home().repay(amount));
-            if (account.debt().signum() == 0) debts.delete(account.key);
+            if (account.debt().signum() == 0) debts.delete(account.key());
         }
     }
 
@@ -187,19 +201,45 @@ final class Postings {
                 && bound.atMost().compareTo(Exact.valueOf(debit)) < 0);
     }
 
-    /** See {@link Entry}. */
-    private static boolean inHistory(Cause cause, int index, Leg leg) {
-        return leg.amount() != 0 || (index == Cause.Payment.MERCHANT && cause instanceof Cause.Payment);
+    private Account accountOf(Posting.Line leg) {
+        if (leg.account == null) leg.account = book.get(leg.id());
+        return leg.account;
+    }
+
+    private boolean isUnknown(String id, List<Aid> aids) {
+        return territory.owns(SlotMap.slotOf(id)) || aids.contains(new Aid.Unknown(id));
+    }
+
+    /** The debit, and any debt that must be repaid first, less the part's rights. */
+    private static Exact missing(Account account, long debit, boolean repays) {
+        Exact missing = Exact.valueOf(debit).subtract(account.rights());
+        return repays ? missing.add(account.debt()) : missing;
+    }
+
+    private void borrowOrRepay(Posting.Line debit, Predicate<Account> forced) {
+        Account account = accountOf(debit);
+        if (forced.test(account)) {
+            borrowUpTo(account, Exact.valueOf(-debit.amount));
+        } else {
+            repay(account);
+        }
+    }
+
+    /** Adds to a list that is made only when it is needed. */
+    private static <T> List<T> with(@Nullable List<T> list, T element) {
+        List<T> grown = list == null ? new ArrayList<>() : list;
+        grown.add(element);
+        return grown;
     }
 
     /** Whether a part that is not the home may take it that no debt comes before a debit. */
     private boolean isSolvent(List<Aid> aids, Account part, long debit) {
         if (!header.follows(RuleVersion.V0_4)) {
-            return aids.stream().anyMatch(aid -> aid instanceof Aid.Grant && aid.account().equals(part.id));
+            return aids.stream().anyMatch(aid -> aid instanceof Aid.Grant && aid.account().equals(part.id()));
         }
-        Exact outflow = part.sums.earned().add(part.counters.received()).subtract(part.rights());
-        return aids.stream().anyMatch(aid -> aid instanceof Aid.Solvency solvency && aid.account().equals(part.id)
-                && solvency.era() == part.counters.era()
+        Exact outflow = part.sums().earned().add(part.counters().received()).subtract(part.rights());
+        return aids.stream().anyMatch(aid -> aid instanceof Aid.Solvency solvency && aid.account().equals(part.id())
+                && solvency.era() == part.counters().era()
                 && solvency.inflow().subtract(outflow).compareTo(Exact.valueOf(debit)) >= 0);
     }
 }

@@ -2,9 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -23,7 +20,7 @@ final class Recount {
 
     private final Rows<AccountRow> rows;
     private final Header header;
-    private final Map<String, Exact> sums = new TreeMap<>();
+    private CurrencyTotals sums = new CurrencyTotals();
     /** The first row that the pass has not counted. It is empty between passes. */
     private byte[] next = RowKeys.FIRST;
     private long counted;
@@ -37,8 +34,20 @@ final class Recount {
         this.header = header;
     }
 
-    void posted(Account account, Exact change) {
-        if (Arrays.compareUnsigned(account.key, next) < 0) sums.merge(account.currency, change, Exact::add);
+    /** Called before an account's row is written. */
+    void posted(Account account) {
+        if (next.length > 0 && Arrays.compareUnsigned(account.bytes, 0, account.keyLength, next, 0, next.length) < 0) {
+            sums.add(account.currency, account.unstored());
+        }
+    }
+
+    byte[] cursor() {
+        return next;
+    }
+
+    /** Makes a copy of a shard count the page that the shard itself would count next. */
+    void skipTo(byte[] cursor) {
+        next = cursor;
     }
 
     Reply answer(Query.Recount query) {
@@ -48,17 +57,17 @@ final class Recount {
 
     private void advance() {
         if (next.length == 0) {
-            sums.clear();
+            sums = new CurrencyTotals();
             counted = 0;
             began = header.clock;
         }
         Rows.Page<AccountRow> page = rows.page(next, _ -> true, ROWS_PER_PAGE);
-        page.rows().forEach(row -> sums.merge(row.value().currency(), row.value().sums().balance(), Exact::add));
+        page.rows().forEach(row -> sums.add(row.value().currency(), row.value().sums().balance()));
         next = page.next();
         counted += page.rows().size();
         large |= counted > MOST_AWAITED_ROWS;
         if (next.length > 0) return;
-        lastTotals = sums.entrySet().stream().map(sum -> new Total(sum.getKey(), sum.getValue())).toList();
+        lastTotals = sums.list();
         lastBegan = began;
     }
 }

@@ -19,12 +19,16 @@ final class Resends {
      * Each place holds a key, which names 64 calls of a frame, and a bit for each of them. A key hashes to a set of
      * places, whose newest comes first. A map of objects would be most of what each young collection copies.
      */
-    private final long[] keys = new long[SETS * WAYS];
-    private final long[] firsts = new long[SETS * WAYS];
+    private long[] keys = {};
+    private long[] firsts = {};
     private long id;
     private int call;
 
     void begin(long deliveryId) {
+        if (deliveryId != NO_ID && keys.length == 0) {
+            keys = new long[SETS * WAYS];
+            firsts = new long[SETS * WAYS];
+        }
         id = deliveryId;
         call = -1;
     }
@@ -32,6 +36,10 @@ final class Resends {
     /** Takes the reply to the frame's next call, and returns it as its caller should see it. */
     Reply next(Reply reply) {
         call++;
+        if (reply instanceof Reply.Paid) {
+            isOwn(false);
+            return reply;
+        }
         return switch (reply) {
             case Reply.Posted posted when isOwn(posted.replayed()) -> new Reply.Posted(posted.recorded(), false);
             case Reply.Refused refused when isOwn(refused.replayed()) -> new Reply.Refused(refused.refusal(), false);

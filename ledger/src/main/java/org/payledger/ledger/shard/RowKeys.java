@@ -1,6 +1,9 @@
 package org.payledger.ledger.shard;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.payledger.ledger.model.Anomaly;
@@ -24,7 +27,12 @@ public final class RowKeys {
     static final byte[] FORMER_HOMES = {'K'};
     static final byte[] PACKED = {'p'};
 
+    static final int SLOT_BYTES = 2;
+    static final int KEY_BYTES = 18;
+    static final int RESULT_BYTES = 24;
     private static final int POSITION_BYTES = 6;
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private RowKeys() {}
 
@@ -42,7 +50,14 @@ public final class RowKeys {
 
     static byte[] account(int slot, String id) {
         byte[] name = id.getBytes(StandardCharsets.UTF_8);
-        return ByteBuffer.allocate(2 + name.length).putChar((char) slot).put(name).array();
+        return account(new byte[SLOT_BYTES + name.length], slot, name, 0, name.length);
+    }
+
+    /** Like the other methods that take an array first, this writes the key at its start and returns it. */
+    static byte[] account(byte[] key, int slot, byte[] id, int from, int length) {
+        CHARS.set(key, 0, (char) slot);
+        System.arraycopy(id, from, key, SLOT_BYTES, length);
+        return key;
     }
 
     public static String accountOf(byte[] key) {
@@ -50,13 +65,28 @@ public final class RowKeys {
     }
 
     public static byte[] key(KeyHash key) {
-        return ByteBuffer.allocate(18).putChar((char) key.slot()).putLong(key.digest().high())
-                .putLong(key.digest().low()).array();
+        return key(new byte[KEY_BYTES], key.slot(), key.digest().high(), key.digest().low());
+    }
+
+    static byte[] key(byte[] key, int slot, long high, long low) {
+        CHARS.set(key, 0, (char) slot);
+        return withDigest(key, SLOT_BYTES, high, low);
     }
 
     /** The time comes first, so that a new key's result is known to be absent from every older file. */
     public static byte[] result(long claimTime, Digest key) {
-        return ByteBuffer.allocate(24).putLong(claimTime).putLong(key.high()).putLong(key.low()).array();
+        return result(new byte[RESULT_BYTES], claimTime, key.high(), key.low());
+    }
+
+    static byte[] result(byte[] key, long claimTime, long high, long low) {
+        LONGS.set(key, 0, claimTime);
+        return withDigest(key, Long.BYTES, high, low);
+    }
+
+    private static byte[] withDigest(byte[] key, int at, long high, long low) {
+        LONGS.set(key, at, high);
+        LONGS.set(key, at + Long.BYTES, low);
+        return key;
     }
 
     public static KeyHash keyOf(byte[] key) {

@@ -6,13 +6,15 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
 /** One table's rows as values of one type. */
-record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder) {
+record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder, Slice found) {
     record Row<V>(byte[] key, V value) {}
 
     /** @param next the key of the row after these, or empty */
@@ -26,18 +28,24 @@ record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder) {
     record Present() {}
 
     Rows(Store store, Table table, Class<V> type) {
-        this(store, table, Codec.of(type), new Encoder(128));
+        this(store, table, Codec.of(type), new Encoder(128), new Slice());
     }
 
     @Nullable
     V get(byte[] key) {
-        byte[] value = store.get(table, key);
-        return value == null ? null : codec.decode(value);
+        if (!store.find(table, key, key.length, found)) return null;
+        return codec.decode(new Decoder(found.bytes, found.offset, found.length));
     }
 
     void put(byte[] key, V value) {
         codec.write(encoder, value);
-        store.put(table, key, encoder.take());
+        putEncoded(key);
+    }
+
+    /** Puts the value that has been written to the {@link #encoder}. */
+    void putEncoded(byte[] key) {
+        store.put(table, key, key.length, encoder.array(), 0, encoder.size());
+        encoder.truncate(0);
     }
 
     void delete(byte[] key) {

@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -20,6 +21,7 @@ import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
@@ -27,6 +29,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 
 /**
  * One replica of one shard. For each log entry, call {@link #begin}, {@link #apply} for each of its frames, then
@@ -38,7 +41,9 @@ public final class Shard {
     private static final int MAX_CUTS = 512;
     private static final byte[] NO_REPLY = new byte[0];
 
-    private final Store store;
+    private final GuardedStore store;
+    private final Function<StoreReader, Shard> opener;
+    private final Prefetcher prefetcher;
     private final long keyLifeMicros;
     private final Header header;
     private final Territory territory;
@@ -48,7 +53,7 @@ public final class Shard {
     private final Postings postings;
     private final Spans spans;
     private final Mending mending;
-    private final Keys keys;
+    private final KeyBook keys;
     private final Leaps leaps;
     private final Holds holds;
     private final Anomalies anomalies;
@@ -64,14 +69,15 @@ public final class Shard {
     private final KeyedOrders keyed;
     private final AccountReads accounts;
     private final Registers registers;
-    private final Lookahead lookahead;
+    private final KeyedCommand keyedCommand = new KeyedCommand();
     private final Encoder replies = new Encoder(1 << 12);
     private final Resends resends = new Resends();
     private final TreeMap<Long, Runnable> cuts = new TreeMap<>();
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
-    public Shard(int number, LedgerRules rules, SlotMap genesis, Store store) {
-        this.store = store;
+    public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
+        store = new GuardedStore(rows);
+        opener = view -> new Shard(number, rules, genesis, new Overlay(view));
         header = new Header(store, rules);
         keyLifeMicros = rules.keyLifeMicros();
         territory = new Territory(number, genesis, store);
@@ -84,7 +90,7 @@ public final class Shard {
         postings = new Postings(store, header, territory, book, journal, history, holds);
         spans = new Spans(rules, header, territory, book, postings, holds);
         mending = new Mending(header, territory, book, postings, spans);
-        keys = new Keys(store, rules, header);
+        keys = new KeyBook(store, rules, header);
         lost = new LostClaims(store, header, territory, journal, keys);
         anomalies = new Anomalies(number, genesis, store, rules, header);
         overdue = new OverduePayments(store, rules, header, journal, anomalies);
@@ -93,14 +99,27 @@ public final class Shard {
         oldParked = new OldParkedFacts(store, header, anomalies);
         early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, anomalies, lost);
-        orders = new Orders(book, journal, postings, holds, payments);
+        orders = new Orders(header, book, journal, postings, holds, payments);
         moveLog = new MoveLog(store, header, territory);
         moves = new Moves(store, header, territory, book, postings, keys, early, lost, moveLog);
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
         keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked);
         accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
-        lookahead = new Lookahead(store, header, book);
+        prefetcher = new Prefetcher(this, rows, store, header, moves);
+    }
+
+    public Prefetcher prefetcher() {
+        return prefetcher;
+    }
+
+    /** Makes copies of this shard, on any thread, from views of its store. They write nothing to it. */
+    Function<StoreReader, Shard> copies() {
+        byte[] counted = recount.cursor();
+        return opener.andThen(copy -> {
+            copy.recount.skipTo(counted);
+            return copy;
+        });
     }
 
     /** Starts a log entry of this release, on a shard whose quorum was never forced. */
@@ -127,13 +146,12 @@ public final class Shard {
 
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
     public byte[] apply(byte[] frame, boolean reply) {
-        return apply(frame, reply, Resends.NO_ID);
+        return apply(new Decoder(frame), reply, Resends.NO_ID);
     }
 
     /** Applies a frame that may be delivered again under the same id, and must then get the same answers. */
-    public byte[] apply(byte[] frame, boolean reply, long deliveryId) {
+    public byte[] apply(Decoder in, boolean reply, long deliveryId) {
         resends.begin(deliveryId);
-        Decoder in = new Decoder(frame);
         long stamp = Frames.open(in);
         if (stamp >= header.clock) {
             leaveFor(stamp + 1);
@@ -143,11 +161,9 @@ public final class Shard {
         }
         if (reply) Frames.start(replies);
         while (in.hasMore()) {
-            for (Command command : lookahead.next(in)) {
-                Reply answer = resends.next(apply(command));
-                if (reply && replies.size() < Frames.FULL_REPLY_BYTES) Frames.REPLIES.write(replies, answer);
-            }
-            book.saveFresh();
+            Reply answer = resends.next(keyedCommand.read(in) ? apply(keyedCommand) : apply(Frames.COMMANDS.read(in)));
+            if (reply && replies.size() < Frames.FULL_REPLY_BYTES) Frames.REPLIES.write(replies, answer);
+            book.saveIfFull();
         }
         return reply ? Frames.finish(replies, header.clock) : NO_REPLY;
     }
@@ -169,12 +185,13 @@ public final class Shard {
         try {
             while (in.hasMore() && replies.size() < Frames.FULL_REPLY_BYTES) {
                 Query query = Frames.QUERIES.read(in);
+                if (store.guarded && query.bulky()) throw new GuardedStore.WouldWait(true);
                 Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : answer(query));
             }
             return Frames.finish(replies, header.clock);
         } finally {
             book.forget();
-            if (replies.size() > 0) replies.take();
+            replies.truncate(0);
         }
     }
 
@@ -184,7 +201,7 @@ public final class Shard {
     }
 
     public ShardStatus status() {
-        return new ShardStatus(header.clock, journal.lastPosition(), header.totals(), header.openAnomalies(),
+        return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(), header.openAnomalies(),
                 header.parkedKeys, territory.shardsKnown());
     }
 
@@ -202,6 +219,15 @@ public final class Shard {
         return true;
     }
 
+    /**
+     * Hands over the account rows that were replaced, up to a journal position at which a log entry ended. Each array
+     * holds keys and rows in turn, oldest first. A new account's row is empty. The first call starts the notes.
+     */
+    public List<byte[]> takeReplacedRows(long position) {
+        book.replaced.endPage(journal.lastPosition());
+        return book.replaced.take(position);
+    }
+
     private void leaveFor(long time) {
         // Saving here too keeps the stored totals, and so each seal, the same on replicas that make no cut.
         book.save();
@@ -214,19 +240,21 @@ public final class Shard {
 
     private void arriveAt(long time) {
         header.clock = time;
+        book.replaced.endPage(journal.lastPosition());
         store.advance(time, Math.max(0, keys.horizon()), keyLifeMicros);
         journal.sealIfDue();
     }
 
+    private Reply apply(KeyedCommand command) {
+        spans.admit(command.aids);
+        return keyed.apply(command);
+    }
+
     private Reply apply(Command command) {
         return switch (command) {
-            case Command.ClaimKey claim -> keyed.claim(claim);
+            case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> keyed.renew(renew);
             case Command.Redirect redirect -> keyed.redirect(redirect);
-            case Command.Execute execute -> {
-                spans.admit(execute.aids());
-                yield keyed.execute(execute);
-            }
             case Command.Deliver(TransactionId payment, Notice notice, List<Aid> aids) -> {
                 spans.admit(aids);
                 yield payments.notify(payment, notice, aids);

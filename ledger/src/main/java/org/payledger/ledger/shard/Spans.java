@@ -85,7 +85,7 @@ final class Spans {
             // A refusal may be proved from this part's sums, so they must hold nothing that has expired.
             if (!holds.releaseExpired(part)) return Reply.LATER;
             part.receive(gather.home());
-            part.counters = part.counters.give(part.rights().min(gather.wanted()).max(Exact.ZERO));
+            part.setCounters(part.counters().give(part.rights().min(gather.wanted()).max(Exact.ZERO)));
         }
         return part(gather.account());
     }
@@ -104,8 +104,8 @@ final class Spans {
         Exact wanted = need.missing().add(taken).max(Exact.ZERO);
         // Rights already on their way may be a lost grant, which is enough, or meant for a rival debit, which is not.
         Exact least = wanted.subtract(need.counters().dueFrom(link.counters())).max(Exact.ZERO);
-        if (Postings.isShort(ask.aids(), home.id, need.debit(), need.forced())) {
-            if (!need.forced()) return new Reply.Aided(bound(ask.aids(), home.id));
+        if (Postings.isShort(ask.aids(), home.id(), need.debit(), need.forced())) {
+            if (!need.forced()) return new Reply.Aided(bound(ask.aids(), home.id()));
             postings.borrowUpTo(home, wanted);
         }
         Exact missing = least.add(need.forced() ? Exact.ZERO : home.debt()).subtract(home.rights());
@@ -115,7 +115,7 @@ final class Spans {
         }
         Counters counters = link.counters().give(wanted.min(home.rights()));
         book.setLink(home, link.with(counters));
-        return new Reply.Aided(new Aid.Grant(home.id, counters));
+        return new Reply.Aided(new Aid.Grant(home.id(), counters));
     }
 
     Reply repay(Command.Repay repay) {
@@ -131,11 +131,12 @@ final class Spans {
 
     Reply retire(String id, Link link) {
         Account part = book.find(id);
-        if (part == null || !idle(part.row()) || part.counters.era() != link.counters().era()) return Reply.ABSENT;
-        AccountRow.Away away = (AccountRow.Away) part.role;
-        part.role = new AccountRow.Away(AccountRow.Phase.RETIRING, Math.max(away.epoch(), link.epoch()), away.since());
+        if (part == null || !idle(part.row()) || part.counters().era() != link.counters().era()) return Reply.ABSENT;
+        AccountRow.Away away = (AccountRow.Away) part.role();
+        part.setRole(
+                new AccountRow.Away(AccountRow.Phase.RETIRING, Math.max(away.epoch(), link.epoch()), away.since()));
         part.receive(link.counters());
-        part.counters = part.counters.give(part.rights());
+        part.setCounters(part.counters().give(part.rights()));
         return part(id);
     }
 
@@ -155,9 +156,9 @@ final class Spans {
     Reply rest(String id, long epoch) {
         Account part = book.find(id);
         if (part == null) return Reply.ABSENT;
-        if (part.role instanceof AccountRow.Away(AccountRow.Phase phase, long current, long since)
+        if (part.role() instanceof AccountRow.Away(AccountRow.Phase phase, long current, long since)
                 && phase == AccountRow.Phase.RETIRING && current == epoch) {
-            part.role = new AccountRow.Away(AccountRow.Phase.RETIRED, epoch, since);
+            part.setRole(new AccountRow.Away(AccountRow.Phase.RETIRED, epoch, since));
         }
         return Reply.OK;
     }
@@ -176,9 +177,9 @@ final class Spans {
     Reply.Part part(String id) {
         Account part = book.find(id);
         if (part == null) return new Reply.Part(territory.shard, Sums.ZERO, Counters.ZERO, 0, 0);
-        return part.role instanceof AccountRow.Away away
-                ? new Reply.Part(territory.shard, part.sums, part.counters, away.epoch(), part.lastTime)
-                : new Reply.Part(territory.shard, part.sums, new Counters(-1, Exact.ZERO, Exact.ZERO), 0, 0);
+        return part.role() instanceof AccountRow.Away away
+                ? new Reply.Part(territory.shard, part.sums(), part.counters(), away.epoch(), part.lastTime)
+                : new Reply.Part(territory.shard, part.sums(), new Counters(-1, Exact.ZERO, Exact.ZERO), 0, 0);
     }
 
     /** Looks through some of the parts whose homes are elsewhere. */
@@ -214,22 +215,22 @@ final class Spans {
     }
 
     private static Aid.Opening opening(Account home, Link link) {
-        return new Aid.Opening(home.id, link.shard(), home.kind, home.currency, link.counters().era(), link.epoch());
+        return new Aid.Opening(home.id(), link.shard(), home.kind, home.currency, link.counters().era(), link.epoch());
     }
 
     private void open(@Nullable Account part, Aid.Opening opening) {
         AccountRow.Away open = new AccountRow.Away(AccountRow.Phase.OPEN, opening.epoch(), header.clock);
         if (part == null) {
             book.createPart(opening.account(), opening.kind(), opening.currency(), open, opening.era());
-        } else if (part.role instanceof AccountRow.Away away && part.counters.era() == opening.era()
+        } else if (part.role() instanceof AccountRow.Away away && part.counters().era() == opening.era()
                 && away.epoch() < opening.epoch()) {
-            part.role = open;
+            part.setRole(open);
         }
     }
 
     /** On a home: takes in a part's counters, and returns its link. */
     private @Nullable Link receive(Account home, int shard, Counters part) {
-        return receive(home, List.of(new Aid.Yield(home.id, shard, part))).get(shard);
+        return receive(home, List.of(new Aid.Yield(home.id(), shard, part))).get(shard);
     }
 
     /** Reads and stores the span once, since a gather brings a yield for each of its links. Returns them by shard. */

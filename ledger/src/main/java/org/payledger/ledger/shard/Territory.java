@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,16 +17,18 @@ final class Territory {
     final int shard;
 
     private final Rows<Stored> rows;
+    private final BitSet owned = new BitSet(SlotMap.SLOTS);
     private Stored state;
 
     Territory(int shard, SlotMap genesis, Store store) {
         this.shard = shard;
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
         state = Objects.requireNonNullElse(rows.get(RowKeys.TERRITORY), new Stored(genesis, null));
+        index();
     }
 
     boolean owns(int slot) {
-        return state.map.shardOf(slot) == shard;
+        return owned.get(Math.clamp(slot, 0, SlotMap.SLOTS - 1));
     }
 
     Reply moved(int slot) {
@@ -67,5 +70,12 @@ final class Territory {
     private void save(Stored next) {
         state = next;
         rows.put(RowKeys.TERRITORY, next);
+        index();
+    }
+
+    private void index() {
+        for (int slot = 0; slot < SlotMap.SLOTS; slot = endOfRange(slot)) {
+            owned.set(slot, endOfRange(slot), state.map.shardOf(slot) == shard);
+        }
     }
 }

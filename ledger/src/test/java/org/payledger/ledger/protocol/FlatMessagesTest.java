@@ -37,17 +37,11 @@ final class FlatMessagesTest {
 
     @Test
     void repliesAreReadAsTheirRecords() {
-        Frames.start(out);
-        ReplyWriter.paid(out, 77, 1L << 50);
-        ReplyWriter.claimed(out, 70, 5, false);
-        ReplyWriter.claimed(out, 71, 6, true);
-        Frames.REPLIES.write(out, Reply.LATER);
-        byte[] frame = Frames.finish(out, 8);
         List<Reply> replies = List.of(new Reply.Paid(77, 1L << 50), new Reply.Claimed(70, 5, false),
                 new Reply.Claimed(71, 6, true), Reply.LATER);
         Frames.start(out);
         replies.forEach(reply -> Frames.REPLIES.write(out, reply));
-        assertThat(Frames.finish(out, 8)).isEqualTo(frame);
+        byte[] frame = Frames.finish(out, 8);
 
         ReplyReader in = new ReplyReader();
         assertThat(in.open(frame)).isEqualTo(8);

@@ -98,7 +98,7 @@ final class ReplayTest {
         assertThat(hashes(store)).as("shard %d of seed %d", then.shard, then.seed).containsAll(then.hashes);
     }
 
-    private static List<String> hashes(Store store) {
+    static List<String> hashes(Store store) {
         List<String> hashes = new ArrayList<>();
         MessageDigest sha256 = Hashes.sha256();
         for (Table table : Table.values()) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
@@ -14,7 +15,18 @@ import org.payledger.ledger.shard.Stopwatch;
  * from format 2 its stopwatch, from format 3 its count of forced quorums, and then each frame after its id and length.
  */
 record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
-        List<Frame> frames) {
+        List<Part> frames) {
+    /** A {@link Frame}, whose calls may lie in a larger array. */
+    record Part(long id, byte[] bytes, int from, int size) {
+        static Part of(Frame frame) {
+            return new Part(frame.id(), frame.calls(), 0, frame.size());
+        }
+
+        Decoder calls() {
+            return new Decoder(bytes, from, size);
+        }
+    }
+
     private static final byte UNTIMED = 1;
     private static final byte COUNTED = 3;
     private static final byte FORMAT = 4;
@@ -24,14 +36,18 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
     byte[] encode() {
         Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest format is written");
         int size = 2 + 3 * Long.BYTES + Integer.BYTES;
-        for (Frame frame : frames)
+        for (Part frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
         ByteBuffer entry = ByteBuffer.allocate(size).put(FORMAT).put((byte) VERSIONS.indexOf(rules))
                 .putLong(clockMicros).putLong(reading.run())
                 .putLong(reading.micros()).putInt(forcedQuorums);
-        for (Frame frame : frames)
-            entry.putLong(frame.id()).putInt(frame.size()).put(frame.calls());
+        for (Part frame : frames)
+            entry.putLong(frame.id()).putInt(frame.size()).put(frame.bytes, frame.from, frame.size);
         return entry.array();
+    }
+
+    List<Decoder> calls() {
+        return frames.stream().map(Part::calls).toList();
     }
 
     /** Starts the entry on a shard, by the rules of the release that wrote it. */
@@ -49,15 +65,14 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
         long clockMicros = entry.getLong();
         Stopwatch stopwatch = format == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
         int forcedQuorums = format >= COUNTED ? entry.getInt() : 0;
-        List<Frame> frames = new ArrayList<>();
+        List<Part> frames = new ArrayList<>();
         while (entry.hasRemaining()) {
             long id = entry.getLong();
             int length = entry.getInt();
             if (length < 0 || length > entry.remaining())
                 throw new IllegalStateException("a frame overruns its log entry");
-            byte[] frame = new byte[length];
-            entry.get(frame);
-            frames.add(new Frame(id, frame));
+            frames.add(new Part(id, entry.array(), entry.arrayOffset() + entry.position(), length));
+            entry.position(entry.position() + length);
         }
         return new Batch(rules, clockMicros, stopwatch, forcedQuorums, frames);
     }

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +21,7 @@ import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.shard.Prefetcher;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
@@ -36,7 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class ShardHost {
     /** The largest frame. It fits in a log entry with whatever was gathered before it. */
     public static final int MAX_FRAME_BYTES = Replica.MAX_ENTRY_BYTES - 8 * Proposals.ENTRY_BYTES;
-    private static final int MAX_WAITING_READ_BYTES = 8 << 20;
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
 
     /** The time for new entries, given the shard's voters. Empty if too few of their clocks are known. */
@@ -54,7 +53,7 @@ public final class ShardHost {
     private final Proposals proposals;
     private final List<CompletableFuture<Boolean>> awaitingLeadership = new ArrayList<>();
     private final Replica<List<Caller>> replica;
-    private final AtomicInteger waitingReadBytes = new AtomicInteger();
+    private final Reads reads;
     private volatile long lagMicros;
 
     ShardHost(int number, Loop loop, ShardState state, Clock clock, DistributionSummary entryBytes,
@@ -67,6 +66,7 @@ public final class ShardHost {
         timekeeper = new Timekeeper(() -> loop.random().nextLong());
         proposals = new Proposals(this::propose, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
         replica = opener.apply(new Machine());
+        reads = new Reads(number, loop, state, replica);
     }
 
     /** The loop that owns this replica. A frame that is submitted on it changes no thread. */
@@ -94,7 +94,7 @@ public final class ShardHost {
         }
         ShardState.Open open = state.ifOpen();
         if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
-        else if (access == Access.READ) read(frame.calls(), caller);
+        else if (access == Access.READ) reads.offer(frame.calls(), caller);
         else if (!isWellFormed(frame)) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
         else
@@ -134,9 +134,9 @@ public final class ShardHost {
         return result;
     }
 
-    /** See {@link ReplacedRows#take}. */
+    /** See {@link Shard#takeReplacedRows}. */
     public CompletableFuture<List<byte[]>> takeReplacedRows(long position) {
-        return locally((_, _) -> state.get().replaced().take(position));
+        return locally((shard, _) -> shard.takeReplacedRows(position));
     }
 
     public StoreUsage usage() {
@@ -149,7 +149,7 @@ public final class ShardHost {
     }
 
     int waitingBytes() {
-        return proposals.waitingBytes() + waitingReadBytes.get();
+        return proposals.waitingBytes() + reads.waitingBytes();
     }
 
     CompletableFuture<?> close() {
@@ -169,37 +169,11 @@ public final class ShardHost {
         }
     }
 
-    private void read(byte[] frame, Caller caller) {
-        if (waitingReadBytes.get() > MAX_WAITING_READ_BYTES) {
-            caller.refuse(Refusal.OVERLOADED);
-            return;
-        }
-        waitingReadBytes.addAndGet(frame.length);
-        replica.read(() -> {
-            waitingReadBytes.addAndGet(-frame.length);
-            byte[] reply;
-            try {
-                reply = state.get().shard().read(frame);
-            } catch (DamagedStore damage) {
-                caller.refuse(Refusal.NOT_LEADER);
-                throw damage;
-            } catch (RuntimeException e) {
-                LOG.error("A read of shard {} failed", number, e);
-                caller.refuse(Refusal.OVERLOADED);
-                return;
-            }
-            caller.reply(reply);
-        }, () -> {
-            waitingReadBytes.addAndGet(-frame.length);
-            caller.refuse(Refusal.NOT_LEADER);
-        });
-    }
-
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         if (now.isEmpty()) return false;
         byte[] entry = new Batch(RuleVersion.LATEST, now.getAsLong(), timekeeper.read(loop.nanoTime() / 1000),
-                replica.status().forcedQuorums(), frames).encode();
+                replica.status().forcedQuorums(), frames.stream().map(Batch.Part::of).toList()).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);
     }
@@ -212,6 +186,9 @@ public final class ShardHost {
     }
 
     private final class Machine implements StateMachine<List<Caller>> {
+        /** The entry whose rows a worker was last sent for. Any that are still missing are waited for. */
+        private long fetchedIndex;
+
         @Override
         public long restore(@Nullable Path checkpoint) throws IOException {
             state.restore(checkpoint);
@@ -220,7 +197,15 @@ public final class ShardHost {
 
         @Override
         public boolean isReadyFor(long index, ByteBuffer entry, Runnable wake) {
-            return state.get().store().hasRoom(wake);
+            ShardState.Open open = state.get();
+            if (!open.store().hasRoom(wake)) return false;
+            if (index == fetchedIndex) return true;
+            Batch batch = Batch.decode(entry);
+            Prefetcher prefetcher = open.shard().prefetcher();
+            if (prefetcher.prefetch(batch.calls())) return true;
+            fetchedIndex = index;
+            open.store().fetch(prefetcher.readsOf(batch.calls(), batch::beginOn), wake);
+            return false;
         }
 
         @Override
@@ -233,7 +218,7 @@ public final class ShardHost {
                 if (callers == null && batch.stopwatch() != null)
                     timekeeper.follow(batch.stopwatch(), loop.nanoTime() / 1000);
                 batch.beginOn(shard);
-                for (Frame frame : batch.frames()) {
+                for (Batch.Part frame : batch.frames()) {
                     byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());
                     if (callers != null) callers.get(answered++).reply(reply);
                 }

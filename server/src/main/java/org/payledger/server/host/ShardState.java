@@ -14,7 +14,7 @@ import org.payledger.storage.files.Disk;
 
 /** A replica's ledger and the store under it, which are replaced together. Only the replica's own calls change them. */
 final class ShardState {
-    record Open(Shard shard, DurableStore store, ReplacedRows replaced) {}
+    record Open(Shard shard, DurableStore store) {}
 
     private final Storage storage;
     private final Loop loop;
@@ -58,8 +58,7 @@ final class ShardState {
         DurableStore store = old == null ? openStore() : old.store();
         try {
             if (checkpoint != null) store.restore(checkpoint);
-            ReplacedRows replaced = new ReplacedRows(store);
-            open = new Open(shards.apply(replaced), store, replaced);
+            open = new Open(shards.apply(store), store);
         } finally {
             if (open == null) store.close();
         }

@@ -123,7 +123,10 @@ class AuditTest {
     }
 
     private void alterRecord(Recorded recorded, Cause cause, long... changes) {
-        List<Entry> entries = new ArrayList<>(recorded.entries());
+        List<Entry> entries;
+        try (StoreView view = rig.nodes.getFirst().view(recorded.shard()).join()) {
+            entries = new ArrayList<>(Transaction.CODEC.decode(view.read(recorded.position())).entries());
+        }
         for (int i = 0; i < changes.length; i++) {
             Entry entry = entries.get(i);
             entries.set(i, new Entry(entry.account(), entry.currency(), entry.amount() + changes[i], entry.back()));

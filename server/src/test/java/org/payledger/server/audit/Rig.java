@@ -20,12 +20,12 @@ import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
 import org.payledger.server.api.MemoryLedger;
-import org.payledger.server.host.ReplacedRows;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.FileCheck;
@@ -51,7 +51,6 @@ final class Rig implements AutoCloseable {
         final AtomicInteger refusals = new AtomicInteger();
         volatile boolean down;
         private final Map<Integer, Findings> known = new ConcurrentHashMap<>();
-        private final List<ReplacedRows> reads = new ArrayList<>();
         private final int number;
         private volatile Handler handler = (_, _, responder) -> responder.refuse("not started");
 
@@ -104,7 +103,7 @@ final class Rig implements AutoCloseable {
         @Override
         public List<byte[]> replacedRows(int shard, long position) {
             synchronized (ledger) {
-                return reads.get(shard).take(position);
+                return ledger.replica(shard, number).takeReplacedRows(position);
             }
         }
 
@@ -217,8 +216,7 @@ final class Rig implements AutoCloseable {
         nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
         ledger = new MemoryLedger(SHARDS, shard -> nodes.stream().map(node -> {
             node.stores.add(storage.open(directory.resolve(node.number + "-" + shard)));
-            node.reads.add(new ReplacedRows(node.stores.getLast()));
-            return node.reads.getLast();
+            return (Store) node.stores.getLast();
         }).toList());
         gateway = ledger.gateway(loop);
         janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();

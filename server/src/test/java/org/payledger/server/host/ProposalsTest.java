@@ -94,9 +94,11 @@ class ProposalsTest {
     @Test
     void readsItsOwnEntriesAndRefusesAnUnknownFormat() {
         var batch = new Batch(RuleVersion.LATEST, 42, new Stopwatch(-7, 8), 3,
-                List.of(new Frame(-1, new byte[]{1, 2}), new Frame(5, new byte[0])));
+                List.of(Batch.Part.of(new Frame(-1, new byte[]{1, 2})), Batch.Part.of(new Frame(5, new byte[0]))));
         byte[] entry = batch.encode();
-        assertThat(Batch.decode(ByteBuffer.wrap(entry))).usingRecursiveComparison().isEqualTo(batch);
+        Batch decoded = Batch.decode(ByteBuffer.wrap(entry));
+        assertThat(decoded).usingRecursiveComparison().ignoringFields("frames.bytes", "frames.from").isEqualTo(batch);
+        assertThat(decoded.encode()).isEqualTo(entry);
         entry[0] = 9;
         assertThatThrownBy(() -> Batch.decode(ByteBuffer.wrap(entry))).hasMessageContaining("format 9");
     }

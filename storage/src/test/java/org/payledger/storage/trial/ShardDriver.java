@@ -16,7 +16,9 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Reply;
@@ -69,10 +71,10 @@ final class ShardDriver {
 
     /** Claims and executes a batch of new payments, and applies the success notifications of the batch before. */
     void pay(long firstNumber) throws IOException {
-        List<Reply.Posted> payments = submit(firstNumber, BATCH, false);
+        List<TransactionId> payments = submit(firstNumber, BATCH, false);
         apply(notifications).forEach(reply -> require(reply instanceof Reply.Ok, reply));
         notifications = payments.stream()
-                .<Command>map(posted -> new Command.Notify(posted.recorded().id(), Fact.SUCCEEDED, List.of())).toList();
+                .<Command>map(id -> new Command.Notify(id, Fact.SUCCEEDED, List.of())).toList();
         uncheckpointed += BATCH;
         if (uncheckpointed >= PAYMENTS_PER_CHECKPOINT && checkpoint.isDone()) checkpoint();
     }
@@ -96,7 +98,7 @@ final class ShardDriver {
         return checkpoint;
     }
 
-    private List<Reply.Posted> submit(long firstNumber, int count, boolean replayed) {
+    private List<TransactionId> submit(long firstNumber, int count, boolean replayed) {
         List<Request> requests = new ArrayList<>();
         List<Command> commands = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -108,13 +110,17 @@ final class ShardDriver {
             commands.set(i, new Command.Execute(requests.get(i).key(), ((Reply.Claimed) claims.get(i)).time(),
                     requests.get(i).order(), List.of(), List.of()));
         }
-        List<Reply.Posted> posted = apply(commands).stream().map(Reply.Posted.class::cast).toList();
+        List<Reply> replies = apply(commands);
+        List<TransactionId> ids = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             Order.Payment order = requests.get(i).order();
-            require(posted.get(i).replayed() == replayed && posted.get(i).recorded().transaction()
-                    .entryOf(order.customer()).amount() == -order.amount(), posted.get(i));
+            Recorded payment = replayed
+                    ? ((Reply.Posted) replies.get(i)).recorded()
+                    : ((Reply.Paid) replies.get(i)).recorded(0, requests.get(i).key().prefix(), order);
+            require(payment.transaction().entryOf(order.customer()).amount() == -order.amount(), payment);
+            ids.add(payment.id());
         }
-        return posted;
+        return ids;
     }
 
     /** Customers are uniform, and merchants follow Zipf's law. */

@@ -1,0 +1,52 @@
+package org.payledger.ledger.protocol;
+
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Order;
+
+/** An {@link Order.Payment} where it lies in a frame. It is used again for the next one, so it must not be kept. */
+public final class PaymentOrder {
+    /** The array that holds the ids, in UTF-8, and the encoded metadata. */
+    public byte[] bytes = {};
+    public int customerFrom;
+    public int customerLength;
+    public int merchantFrom;
+    public int merchantLength;
+    public long amount;
+    public long fee;
+    public String currency = "";
+    public int metadataFrom;
+    public int metadataLength;
+
+    public static PaymentOrder of(Order.Payment payment) {
+        PaymentOrder order = new PaymentOrder();
+        order.read(new Decoder(Frames.ORDERS.encode(payment)));
+        return order;
+    }
+
+    /** Reads the next order, if it is a payment. */
+    boolean read(Decoder in) {
+        if (!in.skipIf(CommandWriter.PAYMENT)) return false;
+        bytes = in.array();
+        customerLength = in.readLength();
+        customerFrom = in.skip(customerLength);
+        merchantLength = in.readLength();
+        merchantFrom = in.skip(merchantLength);
+        amount = in.readLong();
+        fee = in.readLong();
+        currency = in.readString();
+        metadataFrom = in.position();
+        for (int labels = in.readLength(); labels > 0; labels--) {
+            in.skip(in.readLength());
+            in.skip(in.readLength());
+        }
+        metadataLength = in.position() - metadataFrom;
+        try {
+            Checks.requireFee(amount, fee);
+        } catch (IllegalArgumentException outOfRange) {
+            throw new MalformedException(outOfRange.toString());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,97 @@
+package org.payledger.ledger.shard;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Leg;
+
+/** The legs of the transaction that is being made, for {@link Postings} to check and post. It is used again and again. */
+final class Posting {
+    /** A leg whose account's id lies in another's array, as UTF-8. */
+    static final class Line {
+        byte[] text = {};
+        int from;
+        int length;
+        String currency = "";
+        long amount;
+        /** See {@link org.payledger.ledger.model.Entry}. */
+        boolean inHistory;
+        /** Null until it has been looked up. */
+        @Nullable
+        Account account;
+
+        String id() {
+            return new String(text, from, length, StandardCharsets.UTF_8);
+        }
+    }
+
+    private Line[] lines = {};
+    private int size;
+
+    /** Drops all legs but the first few. */
+    Posting keep(int count) {
+        size = count;
+        return this;
+    }
+
+    Posting of(List<Leg> legs) {
+        keep(0);
+        for (Leg leg : legs) {
+            add(leg.account(), leg.currency(), leg.amount());
+        }
+        return this;
+    }
+
+    Posting add(String account, String currency, long amount) {
+        byte[] id = account.getBytes(StandardCharsets.UTF_8);
+        return add(id, 0, id.length, currency, amount);
+    }
+
+    /** Adds a leg. Credits are positive. */
+    Posting add(byte[] text, int from, int length, String currency, long amount) {
+        if (size == lines.length) grow();
+        Line line = lines[size++];
+        line.text = text;
+        line.from = from;
+        line.length = length;
+        line.currency = currency;
+        line.amount = amount;
+        line.inHistory = amount != 0;
+        line.account = null;
+        return this;
+    }
+
+    int size() {
+        return size;
+    }
+
+    Line line(int index) {
+        return lines[index];
+    }
+
+    /** Whether the legs sum to zero in each currency. */
+    boolean isBalanced() {
+        for (int i = 0; i < size; i++) {
+            String currency = lines[i].currency;
+            if (i > 0 && currency.equals(lines[i - 1].currency)) continue;
+            long net = 0;
+            for (int j = 0; j < size; j++) {
+                if (currency.equals(lines[j].currency)) net = Math.addExact(net, lines[j].amount);
+            }
+            if (net != 0) return false;
+        }
+        return true;
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.stream(lines, 0, size).map(line -> new Leg(line.id(), line.currency, line.amount)).toList()
+                .toString();
+    }
+
+    private void grow() {
+        lines = Stream.concat(Stream.of(lines), Stream.generate(Line::new).limit(size + 4L)).toArray(Line[]::new);
+    }
+}

@@ -1,0 +1,86 @@
+package org.payledger.ledger.shard;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.store.StoreReader;
+
+/**
+ * Keeps a shard's thread from waiting for the disk. What a {@link ReadSet} cannot name is found by a <b>rehearsal</b>: a
+ * copy of the shard does the same work on another thread, against a view. Nothing that is applied or answered depends
+ * on any of this.
+ */
+public final class Prefetcher {
+    private final Shard shard;
+    private final GuardedStore guard;
+    private final Header header;
+    private final Moves moves;
+    private final ReadSet readSet;
+
+    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Moves moves) {
+        this.shard = shard;
+        this.guard = guard;
+        this.header = header;
+        this.moves = moves;
+        readSet = new ReadSet(store, false);
+    }
+
+    /** Brings what a log entry's frames will read into the processor's cache. Returns false if it needs the disk. */
+    public boolean prefetch(List<Decoder> frames) {
+        return readSet.prefetch(frames, header.parkedKeys > 0);
+    }
+
+    /**
+     * The reads that applying a log entry will make, for another thread to make first.
+     *
+     * @param begin starts the entry on a shard
+     */
+    public Consumer<StoreReader> readsOf(List<Decoder> frames, Consumer<Shard> begin) {
+        boolean parked = header.parkedKeys > 0;
+        Function<StoreReader, Shard> copies = shard.copies();
+        return view -> {
+            ReadSet reads = new ReadSet(view, true);
+            reads.prefetch(frames, parked);
+            reads.fetch();
+            if (reads.unforeseen.isEmpty()) return;
+            Encoder frame = new Encoder(256);
+            Frames.start(frame);
+            reads.unforeseen.forEach(command -> Frames.COMMANDS.write(frame, command));
+            Shard copy = copies.apply(view);
+            begin.accept(copy);
+            copy.apply(frame.take(), false);
+            copy.end();
+        };
+    }
+
+    /** Like {@link Shard#read}, but it gives up rather than wait for the disk or read many rows. */
+    public Reading tryRead(byte[] frame) {
+        guard.guarded = true;
+        try {
+            return new Reading.Answered(shard.read(frame));
+        } catch (GuardedStore.WouldWait wait) {
+            Function<StoreReader, Shard> copies = shard.copies();
+            return wait.bulky && mayLeave(frame)
+                    ? new Reading.Bulky(view -> copies.apply(view).read(frame))
+                    : new Reading.Cold(view -> copies.apply(view).read(frame));
+        } finally {
+            guard.guarded = false;
+        }
+    }
+
+    /** Whether a copy may answer a frame. A few queries use or change what only this replica remembers. */
+    private boolean mayLeave(byte[] frame) {
+        Decoder in = new Decoder(frame);
+        Frames.open(in);
+        while (in.hasMore()) {
+            Query query = Frames.QUERIES.read(in);
+            if (query instanceof Query.Recount || query instanceof Query.Leaving) return false;
+            if (query instanceof Query.Claims claims) moves.noteCopying(claims.move());
+        }
+        return true;
+    }
+}

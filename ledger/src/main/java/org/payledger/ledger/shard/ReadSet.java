@@ -1,0 +1,254 @@
+package org.payledger.ledger.shard;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.model.Accounts;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.PaymentOrder;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Names the rows and records that the common commands of a log entry will read, and collects the other commands. It
+ * changes nothing, so a row that it misses costs only time.
+ */
+final class ReadSet {
+    private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
+            Table.NOTICES};
+    private static final Codec<Claim> CLAIMS = Codec.of(Claim.class);
+    private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
+    private static final Codec<Sequel> SEQUELS = Codec.of(Sequel.class);
+
+    /** The commands whose reads only applying them can tell. */
+    final List<Command> unforeseen = new ArrayList<>();
+
+    private final StoreReader store;
+    private final boolean mayWait;
+    private final Keys[] keys = new Keys[Table.values().length];
+    private final Keys single = new Keys();
+    private final KeyedCommand keyed = new KeyedCommand();
+    private final MessageDigest sha256 = Hashes.sha256();
+    private byte[] key = new byte[64];
+    private String currency = "";
+    private boolean warm;
+
+    /** @param mayWait whether it may read from disk, to follow one row to the next */
+    ReadSet(StoreReader store, boolean mayWait) {
+        this.store = store;
+        this.mayWait = mayWait;
+        Arrays.setAll(keys, _ -> new Keys());
+    }
+
+    /**
+     * Names what some frames read, in place of the last ones, and tells the store.
+     *
+     * @param parked whether any key has notices waiting for it
+     * @return whether all of it is in memory
+     */
+    boolean prefetch(List<Decoder> frames, boolean parked) {
+        warm = true;
+        currency = "";
+        unforeseen.clear();
+        for (Table table : TABLES) {
+            keys(table).clear();
+        }
+        for (Decoder in : frames) {
+            Frames.open(in);
+            while (in.hasMore()) {
+                if (keyed.read(in)) {
+                    add(keyed, parked);
+                } else {
+                    Command command = Frames.COMMANDS.read(in);
+                    if (!foresee(command)) unforeseen.add(command);
+                }
+            }
+        }
+        for (Table table : TABLES) {
+            if (keys(table).count() > 0) warm &= store.prefetch(table, keys(table));
+        }
+        return warm && unforeseen.isEmpty();
+    }
+
+    /** Reads the rows that were named. A key that is known already leads to its first answer, which is read too. */
+    void fetch() {
+        for (Table table : TABLES) {
+            Keys named = keys(table);
+            for (int i = 0; i < named.count(); i++) {
+                byte[] row = Arrays.copyOfRange(named.bytes(), named.offset(i), named.offset(i) + named.length(i));
+                switch (table) {
+                    case CLAIMS -> isWarm(positionOf(RowKeys.keyOf(row), 0), true);
+                    case RESULTS -> isWarm(positionIn(row), true);
+                    default -> store.get(table, row);
+                }
+            }
+        }
+    }
+
+    private void add(KeyedCommand command, boolean parked) {
+        if (command.claims) {
+            keys(Table.CLAIMS).add(RowKeys.key(key, command.slot, command.keyHigh, command.keyLow), 0,
+                    RowKeys.KEY_BYTES);
+        } else {
+            keys(Table.RESULTS).add(RowKeys.result(key, command.claimTime, command.keyHigh, command.keyLow), 0,
+                    RowKeys.RESULT_BYTES);
+        }
+        if (parked) add(Table.NOTICES, ParkedNotices.queueKey(command.key()));
+        add(command.aids);
+        if (command.pays) {
+            add(command.payment);
+        } else if (command.other != null && !foresee(command.other)) {
+            // No claim of this time can have lapsed or have a result, so a rehearsal gets as far as the order.
+            unforeseen.add(new Command.Execute(command.key(), Long.MAX_VALUE, command.other, List.of(), command.aids));
+        }
+    }
+
+    private void add(PaymentOrder payment) {
+        addAccount(payment.bytes, payment.customerFrom, payment.customerLength);
+        addAccount(payment.bytes, payment.merchantFrom, payment.merchantLength);
+        if (payment.currency.equals(currency)) return;
+        currency = payment.currency;
+        addAccount(Accounts.fees(currency));
+    }
+
+    /** Like the other methods of this name, it returns whether it could name everything. */
+    private boolean foresee(Order order) {
+        switch (order) {
+            case Order.Transfer transfer -> List.of(transfer.from(), transfer.to()).forEach(this::addAccount);
+            case Order.Hold hold -> List.of(hold.customer(), hold.merchant()).forEach(this::addAccount);
+            case Order.Legs legs -> legs.legs().forEach(leg -> addAccount(leg.account()));
+            default -> {
+                return order.subject() != null && foreseePosting(order.subject().position());
+            }
+        }
+        return true;
+    }
+
+    private boolean foresee(Command command) {
+        switch (command) {
+            case Command.Deliver deliver -> {
+                add(deliver.aids());
+                return foresee(deliver.payment().position(), Payments.onlyConfirms(deliver.notice()));
+            }
+            case Command.DeliverByKey deliver -> {
+                KeyHash hash = KeyHash.of(sha256, deliver.key());
+                add(deliver.aids());
+                add(Table.NOTICES, ParkedNotices.queueKey(hash));
+                return foresee(positionOf(hash, deliver.claimTime()), Payments.onlyConfirms(deliver.notice()));
+            }
+            case Command.Create create -> {
+                addAccount(create.definition().id());
+                addAccount(Accounts.funding(create.definition().currency()));
+            }
+            case Command.Join join -> addAccount(join.account());
+            case Command.Invite invite -> addAccount(invite.account());
+            case Command.Open open -> addAccount(open.opening().account());
+            case Command.Gather gather -> addAccount(gather.account());
+            case Command.Ask ask -> {
+                addAccount(ask.need().account());
+                addAccount(Accounts.owed(ask.need().account()));
+            }
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** For a notice about a payment. */
+    private boolean foresee(long position, boolean onlyConfirms) {
+        if (!onlyConfirms) return foreseePosting(position);
+        if (isWarm(position, mayWait)) add(Table.STATES, RowKeys.position(position));
+        return true;
+    }
+
+    /** For a command that may post to the accounts of an earlier transaction. */
+    private boolean foreseePosting(long position) {
+        if (!isWarm(position, false)) return true;
+        Transaction earlier = Transaction.CODEC.decode(store.read(position));
+        earlier.entries().forEach(entry -> addAccount(entry.account()));
+        if (earlier.cause() instanceof Cause.Hold hold) {
+            List.of(hold.customer(), hold.merchant(), Accounts.fees(hold.currency())).forEach(this::addAccount);
+        } else if (earlier.cause() instanceof Cause.Payment) {
+            addAccount(Accounts.disputes(earlier.entries().getFirst().currency()));
+        }
+        byte[] sequel = row(Table.STATES, RowKeys.position(position));
+        return sequel == null || !(SEQUELS.decode(sequel) instanceof Sequel.Totalled totalled)
+                || totalled.state().parts() == 0;
+    }
+
+    /** The position of a key's transaction, or 0 if it has none here, or if the way to it is not in memory. */
+    private long positionOf(KeyHash hash, long knownClaimTime) {
+        byte[] claim = knownClaimTime == 0 ? row(Table.CLAIMS, RowKeys.key(hash)) : null;
+        long claimTime = claim == null ? knownClaimTime : CLAIMS.decode(claim).time();
+        return claimTime == 0 ? 0 : positionIn(RowKeys.result(claimTime, hash.digest()));
+    }
+
+    private long positionIn(byte[] resultRow) {
+        byte[] result = row(Table.RESULTS, resultRow);
+        return result == null ? 0 : RESULTS.decode(result).position();
+    }
+
+    /** Whether the journal has a record that may be read now. With {@code read}, it is read. */
+    private boolean isWarm(long position, boolean read) {
+        if (position < 1 || position > store.lastPosition()) return false;
+        if (!mayWait && !store.prefetchRecord(position)) {
+            warm = false;
+            return false;
+        }
+        if (read) store.read(position);
+        return true;
+    }
+
+    /** A row, or null if there is none or it may not be waited for. */
+    private byte @Nullable [] row(Table table, byte[] row) {
+        single.clear();
+        single.add(row, 0, row.length);
+        if (mayWait || store.prefetch(table, single)) return store.get(table, row);
+        warm = false;
+        return null;
+    }
+
+    private void add(List<Aid> aids) {
+        for (int i = 0; i < aids.size(); i++) {
+            addAccount(aids.get(i).account());
+        }
+    }
+
+    /** Adds an account with its span, which a payment needs only when it lacks rights. */
+    private void addAccount(String id) {
+        byte[] row = RowKeys.account(id);
+        add(Table.ACCOUNTS, row);
+        add(Table.SPANS, row);
+    }
+
+    private void addAccount(byte[] id, int from, int length) {
+        if (key.length < RowKeys.SLOT_BYTES + length) key = new byte[RowKeys.SLOT_BYTES + length];
+        RowKeys.account(key, SlotMap.slotOf(id, from, length), id, from, length);
+        keys(Table.ACCOUNTS).add(key, 0, RowKeys.SLOT_BYTES + length);
+    }
+
+    private void add(Table table, byte[] row) {
+        keys(table).add(row, 0, row.length);
+    }
+
+    private Keys keys(Table table) {
+        return keys[table.ordinal()];
+    }
+}
