@@ -1,5 +1,6 @@
 <!-- A node logs one JSON object a line to standard error. -Dpayledger.log.level=debug shows more. -->
 <configuration>
+  <turboFilter class="org.payledger.tools.cluster.RehearsalLogFilter"/>
   <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">

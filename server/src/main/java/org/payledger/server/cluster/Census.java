@@ -28,7 +28,7 @@ public final class Census {
     }
 
     /** The reports of the nodes that answer. Never fails. */
-    CompletableFuture<List<NodeReport>> survey(List<Integer> nodes) {
+    public CompletableFuture<List<NodeReport>> survey(List<Integer> nodes) {
         if (nodes.equals(List.of(network.self()))) return CompletableFuture.completedFuture(List.of(own.get()));
         if (nodes.size() <= FAN_OUT) return merge(nodes.stream().map(node -> ask(List.of(node), 1)));
         int groupSize = (int) Math.ceil(Math.sqrt(nodes.size()));

@@ -102,7 +102,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return Arrays.stream(SlotMove.surpluses(slots, placements.size())).filter(surplus -> surplus > 0).sum();
     }
 
-    List<Integer> neighboursOf(int node) {
+    public List<Integer> neighboursOf(int node) {
         return placements.stream().filter(shard -> shard.involved().anyMatch(other -> other == node))
                 .flatMap(Placement::involved).filter(other -> other != node).distinct().toList();
     }

@@ -39,6 +39,11 @@ public record NodeDirectory(Path root) {
         return root.resolve("pid");
     }
 
+    /** The throwaway cluster on which a starting node warms up. */
+    public Path rehearsal() {
+        return root.resolve("rehearsal");
+    }
+
     public Path data() {
         return root.resolve("data");
     }

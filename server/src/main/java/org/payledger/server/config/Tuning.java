@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 @JsonIgnoreProperties({"http_threads", "peer_threads", "gather_micros"})
 public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         @Nullable Integer electionTimeoutMs, @Nullable Integer checkpointLogMb, @Nullable Integer rebuildAfterSeconds,
-        @Nullable Integer stopDelaySeconds, @Nullable Integer packetMicros, @Nullable String witnessDirectory) {
-    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null);
+        @Nullable Integer stopDelaySeconds, @Nullable Integer packetMicros, @Nullable String witnessDirectory,
+        @Nullable Integer warmUpSeconds) {
+    public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final int PACKET_MICROS = 400;
     private static final int MOST_LOOPS = 128;
@@ -25,6 +26,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         atLeast("rebuild_after_seconds", rebuildAfterSeconds, 1);
         atLeast("stop_delay_seconds", stopDelaySeconds, 0);
         atLeast("packet_micros", packetMicros, 0);
+        atLeast("warm_up_seconds", warmUpSeconds, 0);
     }
 
     public long storeMemoryBytes() {
@@ -61,6 +63,11 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
     /** Null if a stopping node is to judge by the health checks that it gets. */
     public @Nullable Duration stopDelay() {
         return stopDelaySeconds == null ? null : Duration.ofSeconds(stopDelaySeconds);
+    }
+
+    /** The longest that a starting node rehearses before it listens. */
+    public Duration warmUp() {
+        return Duration.ofSeconds(requireNonNullElse(warmUpSeconds, 45));
     }
 
     private static void atLeast(String name, @Nullable Integer value, int least) {

@@ -12,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -60,7 +61,7 @@ import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One running node, with its API. There is one to a process, which should exit if the server fails to start. */
+/** One running node, with its API. */
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long FIND_LEADER_MILLIS = 1_000;
@@ -70,7 +71,7 @@ public final class Server implements AutoCloseable {
     private static final long LAST_CHECKPOINT_MILLIS = 10_000;
 
     /** What has been started, the latest first, which is the order in which it stops. */
-    private final Deque<AutoCloseable> started = new ArrayDeque<>();
+    private final Deque<AutoCloseable> started;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final NodeDirectory directory;
     private final NodeConfig config;
@@ -82,11 +83,23 @@ public final class Server implements AutoCloseable {
     private volatile @Nullable ApiServer api;
 
     /** Starts the node, and returns once it listens. It is ready when its replicas have caught up. */
-    public Server(NodeDirectory directory) throws IOException {
+    public static Server start(NodeDirectory directory, WarmUp warmUp) throws IOException {
+        Deque<AutoCloseable> started = new ArrayDeque<>();
+        try {
+            return new Server(directory, warmUp, started);
+        } catch (IOException | RuntimeException e) {
+            closeAll(started);
+            throw e;
+        }
+    }
+
+    private Server(NodeDirectory directory, WarmUp warmUp, Deque<AutoCloseable> started) throws IOException {
+        this.started = started;
         this.directory = directory;
         config = directory.readConfig();
         tuning = config.tuningOrDefault();
         started.push(PidFile.claim(directory));
+        boolean isNew = !Files.exists(directory.store(0).getParent());
         Disk.createDirectories(directory.data());
         NativeLibraries.load(directory.data());
         Maps maps = Maps.load(directory);
@@ -115,6 +128,9 @@ public final class Server implements AutoCloseable {
                 new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
         node.join(census);
         awaitCatchingUp();
+        // A lone node is for development, where a quick start matters more.
+        warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
+                () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
 
         var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.group(), loops.group(),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
@@ -130,6 +146,11 @@ public final class Server implements AutoCloseable {
     /** Hands leadership over, answers the requests that have arrived, and stops. */
     @Override
     public void close() {
+        closeAll(started);
+        LOG.info("Node {} has stopped", config.node());
+    }
+
+    private static void closeAll(Deque<AutoCloseable> started) {
         while (!started.isEmpty()) {
             try {
                 started.pop().close();
@@ -137,7 +158,6 @@ public final class Server implements AutoCloseable {
                 LOG.warn("Could not stop cleanly", e);
             }
         }
-        LOG.info("Node {} has stopped", config.node());
     }
 
     /** Listens for peers, and gathers all else that the node needs of this machine. */
@@ -197,7 +217,8 @@ public final class Server implements AutoCloseable {
         return api != null && node.isHealthy();
     }
 
-    private NodeReport report() {
+    /** What the node tells its peers of itself. */
+    public NodeReport report() {
         ApiServer listening = api;
         var traffic = listening == null ? new Traffic.Recent(0, 0, 0) : listening.traffic();
         return new NodeReport(config.node(), Node.VERSION, isHealthy() && node.isCaughtUp(), node.clock().dateMicros(),

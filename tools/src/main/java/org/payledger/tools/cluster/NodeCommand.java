@@ -5,8 +5,10 @@ import java.io.OutputStream;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.payledger.runtime.LowPriority;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.process.Server;
+import org.payledger.server.process.WarmUp;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.tools.cli.CommandFailure;
 import org.slf4j.LoggerFactory;
@@ -32,10 +34,12 @@ public final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> LoggerFactory.getLogger(Server.class).error("Thread {} failed", thread.getName(),
                         failure));
+        LowPriority.lowerOptimizingCompiler();
         var directory = new NodeDirectory(dir);
         directory.sync();
         try {
-            Server node = new Server(directory);
+            // Whoever starts a cluster on one machine wants it at once.
+            Server node = Server.start(directory, child ? WarmUp.NONE : new Rehearsal(directory));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, directory), "stop"));
         } catch (BindException e) {
             throw new CommandFailure(

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
 /** The launcher as an application's tests use it: from a release's {@code bin/}, with no locale, as under cron. */
@@ -57,6 +59,45 @@ class LauncherTest {
         }
     }
 
+    @Test
+    void aNewNodeWarmsUpOnALedgerThatLeavesNoTrace() throws Exception {
+        install();
+        try (var cluster = new TestCluster(LocalCluster.create(dir.resolve("cluster"), 3, 1, 0))) {
+            LocalCluster nodes = cluster.nodes();
+            NodeDirectory directory = nodes.directory(0);
+            directory.editConfig(json -> json.putObject("tuning").put("warm_up_seconds", 600));
+            // The rehearsal's clients must not follow the environment to the real cluster.
+            Process node = start("-Xmx500m", "node --dir cluster/node-0 >log 2>&1",
+                    Map.of("PAYLEDGER_URL", nodes.urls().get(1).toString(), "PAYLEDGER_API_KEY", nodes.apiKey()));
+            try {
+                Path load = directory.rehearsal().resolve("load.log");
+                while (node.isAlive() && !(Files.exists(load) && Files.readString(load).contains("payments/s")))
+                    Thread.sleep(100);
+                assertThat(Files.readString(dir.resolve("log"))).contains("Warming up").doesNotContain("listens");
+                List<ProcessHandle> clients = node.children().toList();
+                assertThat(clients).hasSize(1);
+
+                // Its replica takes part meanwhile, since a new shard needs every founder.
+                nodes.start(1);
+                nodes.start(2);
+                nodes.awaitReady();
+                assertThat(cluster.run("show", "fees:USD", "--json")).contains("\"balance\" : 0,");
+
+                node.destroyForcibly().waitFor();
+                clients.forEach(client -> client.onExit().join());
+                assertThat(Files.readString(dir.resolve("log"))).doesNotContain("Node 1 ", "Shard 1 ");
+
+                node = start("-Xmx500m", "node --dir cluster/node-0 >log 2>&1");
+                while (node.isAlive() && !Files.readString(dir.resolve("log")).contains("listens"))
+                    Thread.sleep(100);
+                assertThat(Files.readString(dir.resolve("log"))).contains("listens").doesNotContain("Warming up");
+                assertThat(directory.rehearsal()).doesNotExist();
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
     /** A jar that names this test's class path stands in for the release's jars. */
     private void install() throws IOException {
         Files.copy(Path.of("../payledger"), Files.createDirectory(dir.resolve("bin")).resolve("payledger"));
@@ -70,8 +111,13 @@ class LauncherTest {
     }
 
     private Process start(String javaOptions, String arguments) throws IOException {
+        return start(javaOptions, arguments, Map.of());
+    }
+
+    private Process start(String javaOptions, String arguments, Map<String, String> environment) throws IOException {
         var builder = new ProcessBuilder("bash", "-c", "exec bash bin/payledger " + arguments).directory(dir.toFile());
         builder.environment().keySet().retainAll(List.of("PATH"));
+        builder.environment().putAll(environment);
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("PAYLEDGER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 " + javaOptions);
         return builder.redirectErrorStream(true).start();

@@ -1,0 +1,156 @@
+package org.payledger.tools.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
+import org.payledger.net.Address;
+import org.payledger.runtime.LowPriority;
+import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.config.NodeConfig;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.process.Server;
+import org.payledger.server.process.WarmUp;
+import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Warms a node up by running a throwaway cluster under load in the node's process, until the compilers rest. That
+ * cluster shares only code with the real node. It has its own ledger, secrets, files, metrics and ports on loopback,
+ * and its threads have a low priority, so the real node's replicas vote and keep up meanwhile.
+ */
+final class Rehearsal implements WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    private static final int NODES = 3;
+    private static final long LEAST_HEAP_BYTES = 400L << 20;
+    private static final long LEAST_FREE_DISK_BYTES = 2L << 30;
+    private static final long LOOK_MILLIS = 500;
+    /** The optimizing compiler takes a method up after some thousands of calls, and much runs once for a log entry. */
+    private static final long FEWEST_ENTRIES = 5_000;
+    private static final int CALM_LOOKS = 3;
+    private static final long CALM_COMPILING_MILLIS = LOOK_MILLIS / 4;
+
+    private final NodeDirectory real;
+    private final ClusterDirectory stage;
+    private final List<Server> servers = new CopyOnWriteArrayList<>();
+
+    Rehearsal(NodeDirectory real) {
+        this.real = real;
+        stage = new ClusterDirectory(real.rehearsal());
+    }
+
+    @Override
+    public void run(BooleanSupplier worthwhile) throws IOException {
+        // A node that was killed in a rehearsal has left one.
+        Disk.deleteTree(stage.root());
+        NodeConfig config = real.readConfig();
+        Duration limit = config.tuningOrDefault().warmUp();
+        if (limit.isZero() || !hasRoom() || !worthwhile.getAsBoolean()) return;
+        LOG.info("Warming up for at most {} s before listening", limit.toSeconds());
+        long startNanos = System.nanoTime();
+        try (ExecutorService threads = Executors.newThreadPerTaskExecutor(stageThreads())) {
+            try {
+                Process load = threads.submit(() -> open(config, threads)).get();
+                try {
+                    awaitCompilers(load, () -> System.nanoTime() - startNanos < limit.toNanos()
+                            && worthwhile.getAsBoolean());
+                } finally {
+                    load.destroyForcibly().waitFor();
+                }
+            } finally {
+                servers.forEach(server -> threads.execute(server::close));
+            }
+            LOG.info("Warmed up for {} ms", NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        } catch (ExecutionException | InterruptedException e) {
+            LOG.warn("Could not warm up, so the first requests will be slow", e);
+        }
+        servers.clear();
+        Disk.deleteTree(stage.root());
+    }
+
+    /** The rehearsal must not take the last of what the real node needs. */
+    private boolean hasRoom() throws IOException {
+        return Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES
+                && Files.getFileStore(real.root()).getUsableSpace() >= LEAST_FREE_DISK_BYTES;
+    }
+
+    /** The threads and processes that these start inherit their priority and their silence. */
+    private static ThreadFactory stageThreads() {
+        ThreadFactory low = LowPriority.threads("rehearsal-");
+        return work -> low.newThread(() -> {
+            RehearsalLogFilter.mute();
+            work.run();
+        });
+    }
+
+    /** Starts the nodes, and returns their load. */
+    private Process open(NodeConfig config, ExecutorService threads)
+            throws IOException, InterruptedException, ExecutionException {
+        stage.found(new LedgerOptions().newMap(NODES, NODES), freeSites(),
+                new ClusterDirectory.Security(config.tls() != null, null), "", null);
+        List<Callable<Boolean>> starts = new ArrayList<>();
+        for (int id : stage.nodes()) {
+            NodeDirectory node = stage.node(id);
+            // Small buffers and logs bring on the flushes and checkpoints that a real node meets only later.
+            node.editConfig(json -> json.putObject("tuning").put("store_memory_mb", 16).put("checkpoint_log_mb", 2)
+                    .put("loops", Math.min(2, config.tuningOrDefault().loopCount())).put("stop_delay_seconds", 0)
+                    .put("packet_micros", 100).put("election_timeout_ms", 1000).put("witness_directory", "witness"));
+            starts.add(() -> servers.add(Server.start(node, NONE)));
+        }
+        for (Future<Boolean> start : threads.invokeAll(starts))
+            start.get();
+        return RehearsalLoad.start(stage.root());
+    }
+
+    private static List<Site> freeSites() throws IOException {
+        List<ServerSocket> held = new ArrayList<>();
+        try {
+            List<Site> sites = new ArrayList<>();
+            while (sites.size() < NODES)
+                sites.add(new Site(hold(held), hold(held), ""));
+            return sites;
+        } finally {
+            for (ServerSocket socket : held)
+                socket.close();
+        }
+    }
+
+    private static Address hold(List<ServerSocket> held) throws IOException {
+        held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+        return new Address(held.getLast().getInetAddress().getHostAddress(), held.getLast().getLocalPort());
+    }
+
+    private void awaitCompilers(Process load, BooleanSupplier goOn)
+            throws InterruptedException, ExecutionException {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        for (int calm = 0; compilers != null && (calm < CALM_LOOKS || entries() < FEWEST_ENTRIES)
+                && goOn.getAsBoolean();) {
+            long before = compilers.getTotalCompilationTime();
+            if (load.waitFor(LOOK_MILLIS, MILLISECONDS)) {
+                throw new ExecutionException("the load ended with status " + load.exitValue(), null);
+            }
+            calm = compilers.getTotalCompilationTime() - before < CALM_COMPILING_MILLIS ? calm + 1 : 0;
+        }
+    }
+
+    private long entries() {
+        return servers.getFirst().report().replicas().stream().mapToLong(NodeReport.Replica::appliedIndex).sum();
+    }
+}
