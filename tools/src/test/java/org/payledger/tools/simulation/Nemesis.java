@@ -39,7 +39,15 @@ final class Nemesis {
         disks = new DiskAccidents(cluster);
     }
 
+    /** Often the older faults end just as new ones strike, so that whoever was behind is suddenly needed. */
     void strike() {
+        List<Runnable> older = List.copyOf(endings);
+        for (int left = random.nextInt(3) == 0 ? 2 : 1; left > 0; left--)
+            strikeOnce();
+        if (random.nextBoolean()) older.forEach(this::end);
+    }
+
+    private void strikeOnce() {
         Fault fault = faults.get(random.nextInt(faults.size()));
         List<Integer> leaders = cluster.leadersOf(random.nextInt(cluster.plan.shards()));
         int id = !leaders.isEmpty() && random.nextBoolean() ? leaders.getFirst() : anyNode();
@@ -103,11 +111,12 @@ final class Nemesis {
         later(ending);
     }
 
-    /** Mostly within a second, but at times after a replica's trust in its own disk has run out. */
+    /** At times at once, and at times after a replica's trust in its own disk has run out. */
     private void later(Runnable ending) {
         Runnable once = () -> ending.run();
         endings.add(once);
-        scheduler.after(Duration.ofMillis(random.nextLong(1L << random.nextInt(5, 15))), () -> end(once));
+        long millis = random.nextInt(5) == 0 ? 0 : random.nextLong(1L << random.nextInt(7, 15));
+        scheduler.after(Duration.ofMillis(millis), () -> end(once));
     }
 
     private void end(Runnable ending) {

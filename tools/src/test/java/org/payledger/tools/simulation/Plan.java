@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.payledger.tools.chaos.load.Population;
@@ -10,7 +11,7 @@ import org.payledger.tools.chaos.load.Population;
  * The sizes, settings and faults of one run. Each seed leaves most faults out, since a few that come often line up in
  * ways that many rare ones never do.
  *
- * @param rounds how many faults strike
+ * @param rounds how often faults strike
  * @param burst the most stories that start around each fault
  * @param probeEvery replicas' states are compared at the log indexes that this divides
  */
@@ -25,12 +26,14 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         int shards = !large ? random.nextInt(1, 5) : random.nextInt(4) == 0 ? 25 : random.nextInt(4, 10);
         var people = new Population(3, 2, random.nextInt(1, 5), random.nextInt(1, 4), random.nextInt(2, 12));
         Set<Fault> faults = EnumSet.of(Fault.values()[Math.floorMod(seed, Fault.values().length)]);
-        for (int left = random.nextInt(9); left > 0; left--)
+        for (int left = random.nextInt(1 << random.nextInt(1, 4)); left > 0; left--)
             faults.add(Fault.values()[random.nextInt(Fault.values().length)]);
+        // Most accidents do harm only while some replica is behind.
+        if (random.nextInt(4) != 0) faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
                 random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
                 Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),
                 Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), people, faults,
-                random.nextInt(3, 13), random.nextInt(4, 24), 4 << random.nextInt(4));
+                random.nextInt(4, 17), random.nextInt(3, 16), 4 << random.nextInt(4));
     }
 }

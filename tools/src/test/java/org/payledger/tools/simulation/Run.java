@@ -16,7 +16,7 @@ final class Run {
     /**
      * @param trace a hash of all that happened
      */
-    record Result(long trace, Set<Rare> reached, int attempts, int faults, Duration simulated) {}
+    record Result(long trace, Set<Rare> reached, int attempts, Duration simulated) {}
 
     private final Cluster cluster;
     private final Traffic traffic;
@@ -63,7 +63,7 @@ final class Run {
         if (!findings.broken().isEmpty()) throw new AssertionError(findings.evidence(2));
         Rare.findIn(history, cluster);
         Scheduler scheduler = cluster.scheduler;
-        return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(), cluster.plan.rounds(),
+        return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
     }
 

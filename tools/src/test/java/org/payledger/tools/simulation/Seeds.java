@@ -59,7 +59,7 @@ final class Seeds {
     }
 
     private synchronized void add(Run.Result result) {
-        passed++;
+        if (++passed % 1000 == 0) System.out.println(passed + " seeds have passed");
         attempts += result.attempts();
         simulated = simulated.plus(result.simulated());
         result.reached().forEach(state -> reached.merge(state, 1, Integer::sum));

@@ -67,9 +67,10 @@ final class EndingCheck {
         Instant time = commit.transaction().time();
         Duration life = Duration.ofSeconds(hold.expiresInSeconds());
         Duration mostRealAge = Duration.ofNanos(commit.window().end() - placed.window().start());
+        Duration leastRealAge = Duration.ofNanos(commit.window().start() - placed.window().end());
         boolean right = switch (commit.cause()) {
             case Capture capture -> capture.amount() <= hold.amount()
-                    && (!time.isAfter(expires) || jumps.leastAge(expires.minus(life), commit).compareTo(life) <= 0);
+                    && (!time.isAfter(expires) || leastRealAge.compareTo(life) <= 0 || jumps.leastAge(expires.minus(life), commit).compareTo(life) <= 0);
             case null -> !time.isBefore(expires) && mostRealAge.plus(EXPIRY_ALLOWANCE).compareTo(life) >= 0;
             default -> true;
         };
