@@ -14,6 +14,7 @@ public final class Machine {
     /** The date at which every simulation begins. */
     public static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
     private static final long START_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, START);
+    private static final long STUMBLE_NANOS = Duration.ofMillis(4).toNanos();
 
     private final int number;
     private final Scheduler scheduler;
@@ -28,6 +29,9 @@ public final class Machine {
     private long turnNanos = Duration.ofMillis(1).toNanos() / 4;
     private long diskNanos = Duration.ofMillis(1).toNanos() / 2;
     private boolean diskHangs;
+    private boolean stumbles;
+    /** The monotonic clock has been read as this time already, and stands until the others reach it. */
+    private long busyUntilNanos;
 
     Machine(int number, Scheduler scheduler, SimulatedNetwork network) {
         this.number = number;
@@ -100,6 +104,11 @@ public final class Machine {
         turnNanos = typical.toNanos();
     }
 
+    /** Lets milliseconds pass within some turns, so that work which is done in slices of time is really cut short. */
+    public void setStumbles(boolean stumbling) {
+        stumbles = stumbling;
+    }
+
     /** Sets how long offloaded work typically takes. */
     public void setDiskDelay(Duration typical) {
         diskNanos = typical.toNanos();
@@ -119,11 +128,19 @@ public final class Machine {
 
     /** Its origin is arbitrary and changes at every boot, as a real one's does. */
     long nanoTime() {
-        return scheduler.nowNanos() + bootNanos;
+        if (stumbles && scheduler.current != null && aheadNanos() < STUMBLE_NANOS * 2
+                && scheduler.random().nextInt(16) == 0) {
+            busyUntilNanos = scheduler.nowNanos() + aheadNanos() + STUMBLE_NANOS;
+        }
+        return scheduler.nowNanos() + aheadNanos() + bootNanos;
+    }
+
+    long aheadNanos() {
+        return Math.max(0, busyUntilNanos - scheduler.nowNanos());
     }
 
     long turnNanos() {
-        return Scheduler.around(turnNanos, scheduler.random());
+        return aheadNanos() + Scheduler.around(turnNanos, scheduler.random());
     }
 
     long workNanos(Workers workers) {

@@ -10,7 +10,7 @@ import org.payledger.runtime.Stages;
 import org.payledger.simulator.disk.Crash;
 
 /**
- * A loop whose turns are events. A turn takes no time, and begins a little after there is work for it. What a task
+ * A loop whose turns are events. A turn takes no time unless its machine stumbles, and begins a little after there is work for it. What a task
  * throws ends the simulation. Offloaded work runs whole, at one instant between its start and its completion.
  */
 final class SimulatedLoop implements Loop {
@@ -46,9 +46,10 @@ final class SimulatedLoop implements Loop {
     public Timer schedule(long delayNanos, Runnable task) {
         var timer = new Timer() {
             boolean cancelled;
-            final Timer due = scheduler.after(delayNanos, () -> execute(() -> {
-                if (!cancelled) task.run();
-            }));
+            final Timer due = scheduler.after(Math.min(delayNanos, Long.MAX_VALUE / 4) + machine.aheadNanos(),
+                    () -> execute(() -> {
+                        if (!cancelled) task.run();
+                    }));
 
             @Override
             public void cancel() {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class SimulatedDisk {
     private @Nullable Runnable crash;
     private boolean crashed;
     private long usesOnLoops;
+    private Consumer<Boolean> usedOnLoop = _ -> {};
 
     /** @param onLoop whether the running code is on an event loop */
     public SimulatedDisk(RandomGenerator random, BooleanSupplier onLoop) {
@@ -115,17 +117,28 @@ public final class SimulatedDisk {
         return usesOnLoops;
     }
 
+    /** Runs an action within each such use, so that its stack shows the culprit. It is told whether the use is a change. */
+    public void whenUsedOnLoop(Consumer<Boolean> action) {
+        usedOnLoop = action;
+    }
+
     DiskFileSystem fileSystem() {
         return fileSystem;
     }
 
     void beforeRead() {
+        beforeUse(false);
+    }
+
+    private void beforeUse(boolean change) {
         if (crashed) throw new Crash();
-        if (onLoop.getAsBoolean()) usesOnLoops++;
+        if (!onLoop.getAsBoolean()) return;
+        usesOnLoops++;
+        usedOnLoop.accept(change);
     }
 
     void beforeChange(Path path, boolean needsSpace) throws IOException {
-        beforeRead();
+        beforeUse(true);
         Runnable due = crash;
         if (due != null && operationsToCrash-- == 0) {
             crashed = true;

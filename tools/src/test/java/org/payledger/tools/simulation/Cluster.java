@@ -107,6 +107,7 @@ final class Cluster {
         Machine machine = machine(id);
         if (machine.process() != null) return;
         diary.note("node " + id + " starts");
+        machine.setStumbles(random.nextInt(4) == 0);
         SimulatedProcess process = machine.start(random.nextInt(1, plan.mostLoops() + 1));
         try {
             var started = new NodeProcess(id, machine, process, plan, scheduler.random().split());

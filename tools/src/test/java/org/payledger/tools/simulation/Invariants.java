@@ -35,6 +35,9 @@ final class Invariants {
 
     private record State(int node, Map<String, Long> checksums) {}
 
+    /** A loop still reads a row from disk where fetching ahead has missed it. That costs only time. */
+    private static final boolean NO_COLD_READS = Boolean.getBoolean("simulation.noColdReads");
+
     private final Cluster cluster;
     private final Diary diary;
     private final Map<Integer, Set<Excuse>> excuses = new HashMap<>();
@@ -50,6 +53,9 @@ final class Invariants {
     }
 
     void watch(NodeProcess node) {
+        node.machine.disk().whenUsedOnLoop(change -> {
+            if (change || NO_COLD_READS) diary.fail("No disk on a loop", "node " + node.id, new Throwable("used here"));
+        });
         Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
         node.process.checkAfterEachTurn(() -> {
             for (ShardHost host : node.hosts()) {

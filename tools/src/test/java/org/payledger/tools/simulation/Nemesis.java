@@ -201,5 +201,6 @@ final class Nemesis {
         cluster.diary.note("by " + by);
         inflict(() -> ids.forEach(id -> cluster.machine(id).shiftClock(by)),
                 () -> ids.forEach(id -> cluster.machine(id).shiftClock(by.negated())));
+        if (random.nextBoolean()) ids.forEach(this::restart);
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -53,16 +54,19 @@ final class Operator {
                     cluster.install(id, map, false);
                     cluster.start(id);
                 }));
+        perhapsAwait(Operator::isCopying);
     }
 
     void drain(int id) {
         command(map -> map.draining(id), _ -> {});
+        perhapsAwait(Operator::isCopying);
     }
 
     void addShards() {
         shards = Math.min(shards + random.nextInt(1, 3), cluster.plan.shards() + MOST_ADDED);
         int count = shards;
         command(map -> map.withShards(count), _ -> {});
+        perhapsAwait(map -> map.moving() != null);
     }
 
     void finish() {
@@ -111,6 +115,19 @@ final class Operator {
             cluster.start(id);
         }
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
+    }
+
+    /** A change begins seconds after its command and is soon over, so traffic and faults would seldom meet it by chance. */
+    private void perhapsAwait(Predicate<ClusterMap> underWay) {
+        if (random.nextInt(4) == 0) return;
+        traffic.burst(100);
+        if (!cluster.await(() -> underWay.test(cluster.map()), Duration.ofSeconds(4))) return;
+        for (int left = 3; left > 0; left--)
+            traffic.burst(10L << left);
+    }
+
+    private static boolean isCopying(ClusterMap map) {
+        return map.placements().stream().anyMatch(placement -> placement.joining() != null);
     }
 
     private int forcedQuorums(int shard) {

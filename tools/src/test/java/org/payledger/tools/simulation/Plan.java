@@ -29,7 +29,8 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         for (int left = random.nextInt(1 << random.nextInt(1, 4)); left > 0; left--)
             faults.add(Fault.values()[random.nextInt(Fault.values().length)]);
         // Most accidents do harm only while some replica is behind.
-        if (random.nextInt(4) != 0) faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));
+        if (random.nextInt(4) != 0)
+            faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
                 random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
                 Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),

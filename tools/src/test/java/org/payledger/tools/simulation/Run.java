@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.check.Checker;
+import org.payledger.tools.chaos.check.DateCheck;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.History;
 
@@ -60,6 +62,8 @@ final class Run {
         }
         var findings = new Findings();
         Checker.check(history, findings);
+        // Jumps of a few days are followed, and may add up.
+        DateCheck.run(history.feed(), Machine.START.plus(Duration.ofDays(100)), findings);
         if (!findings.broken().isEmpty()) throw new AssertionError(findings.evidence(2));
         Rare.findIn(history, cluster);
         Scheduler scheduler = cluster.scheduler;

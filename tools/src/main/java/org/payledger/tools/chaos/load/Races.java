@@ -75,7 +75,11 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
         Pay pay = payment();
         times(1, 3, () -> soon(() -> caller.send(new Notify(newId(random), null, pay.key(), fact(pay.amount())),
                 _ -> caller.send(new ReadKey(pay.key())))));
-        soon(() -> caller.send(pay, _ -> caller.send(new ReadKey(pay.key()))));
+        Runnable paying = () -> caller.send(pay, _ -> caller.send(new ReadKey(pay.key())));
+        // A long wait lets the facts meet a fault or a move of slots.
+        if (random.nextBoolean()) soon(paying);
+        else
+            caller.later(random.nextInt(3000), paying);
     }
 
     /** One payment gets more facts than fit in a row or a page, some of them before it is made. */
