@@ -21,6 +21,8 @@ paths:
       operationId: createAccount
       summary: Create an account
       description: Idempotent by id. The same body replays; another is 422 `account_exists`.
+      parameters:
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewAccount'}}}
@@ -110,6 +112,7 @@ paths:
       summary: Move money from a customer to a merchant and the fee account
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NewPayment'}}}
@@ -178,6 +181,7 @@ paths:
         second request with one id is `refund_exists`. A payment for which 1,000 were already asked is `too_many_refunds`.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -215,6 +219,7 @@ paths:
       description: A top-up is from `funding:USD`, and a payout is to it. `disputes:` and `owed:` take no transfers.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -248,6 +253,7 @@ paths:
       description: The legs must sum to zero in each currency.
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -277,6 +283,7 @@ paths:
       summary: Undo a transfer or a multi-leg transaction, once, with opposite entries
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -298,6 +305,7 @@ paths:
       summary: Reserve a customer's funds for a merchant
       parameters:
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -332,6 +340,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -354,6 +363,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/Idempotency-Key'
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         content: {application/json: {schema: {type: object, additionalProperties: false}}}
       responses:
@@ -365,6 +375,8 @@ paths:
       operationId: batch
       summary: Send up to 1,000 account creations and keyed requests at once
       description: Items are independent and run concurrently. An invalid item gets its own 400.
+      parameters:
+        - $ref: '#/components/parameters/Prefer'
       requestBody:
         required: true
         content:
@@ -387,6 +399,26 @@ paths:
                       body: {type: object}
       responses:
         '200': {$ref: '#/components/responses/Results'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/stream:
+    post:
+      operationId: stream
+      summary: Send any number of calls on one connection, and take their answers in any order
+      description: >-
+        Each line of the body is one call to an endpoint under `/v1/`, and each line of the response is one answer. The
+        response begins at once, so a chunked body may go on for as long as you like; keep reading while you write. Each
+        call needs the role that its endpoint does. The node may end the response at any time, and then closes the
+        connection. A call with no answer has an unknown outcome.
+      parameters:
+        - $ref: '#/components/parameters/Prefer'
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/Call'}}}
+      responses:
+        '200':
+          description: One line for each call, as soon as it is answered.
+          content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/CallAnswer'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/notifications:
@@ -866,6 +898,13 @@ components:
         Bare or quoted. A new key may not begin or end with a space, nor begin with a double quote. A key that starts
         `{account}` with the payer's id saves one step.
       schema: {$ref: '#/components/schemas/Key'}
+    Prefer:
+      name: Prefer
+      in: header
+      description: >-
+        With `return=minimal`, each document of something made (status 201) has only its `id`, whatever its schema here
+        requires. The response then has `Preference-Applied`. Refusals stay whole.
+      schema: {type: string, examples: [return=minimal]}
     webhook-id: {name: webhook-id, in: header, required: true, schema: {type: string}}
     webhook-timestamp: {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
 
@@ -987,6 +1026,34 @@ components:
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
 
   schemas:
+    Call:
+      type: object
+      description: One line of at most 128 KiB.
+      additionalProperties: false
+      required: [id, path]
+      properties:
+        id: {type: integer, minimum: 0, maximum: 9007199254740991, description: Yours to choose. The answer repeats it.}
+        method: {enum: [GET, POST, DELETE], default: POST}
+        path: {type: string, description: With any query., examples: [/v1/payments]}
+        key: {$ref: '#/components/schemas/Key'}
+        headers:
+          type: object
+          additionalProperties: false
+          properties:
+            prefer: {type: string, description: In place of the stream's own.}
+            webhook-id: {type: string}
+            webhook-timestamp: {type: string}
+            webhook-signature: {type: string}
+            stripe-signature: {type: string}
+        body: {type: [object, string], description: A string holds the exact text of a body. A signed one must be sent so.}
+    CallAnswer:
+      type: object
+      required: [id, status, replayed, body]
+      properties:
+        id: {type: [integer, 'null'], description: Null if the line was too broken or too long to read it.}
+        status: {type: integer}
+        replayed: {type: boolean}
+        body: {type: object}
     NodeIds: {type: array, items: {type: integer}}
     Status:
       type: object

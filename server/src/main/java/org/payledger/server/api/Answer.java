@@ -25,6 +25,6 @@ record Answer(int status, boolean replayed, Json.Body body) {
 
     Response response() {
         Response response = body instanceof Problem problem ? problem.response() : Response.json(status, body);
-        return replayed ? response.withHeader("Idempotent-Replayed", "true") : response;
+        return replayed ? response.asReplay() : response;
     }
 }

@@ -57,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
                 options.keyShardTrouble());
 
         new WriteRoutes(traffic).addTo(routes);
+        routes.stream("/v1/stream", Permission.READ);
         AccountRoutes.addTo(routes);
         TransactionRoutes.addTo(routes);
         LedgerRoutes.addTo(routes);

@@ -26,6 +26,8 @@ record IdempotencyKey(String text, boolean ambiguous, String source) {
 
     /** A request's own key. The header is bare, or exactly one RFC 9651 string. */
     static IdempotencyKey of(Request request) {
+        String field = request.callKey();
+        if (field != null) return of(field, "'key'");
         String header = request.header(Request.IDEMPOTENCY_KEY);
         if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
         IdempotencyKey key = of(unquote(header), "the header Idempotency-Key");

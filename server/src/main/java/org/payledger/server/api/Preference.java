@@ -1,6 +1,5 @@
 package org.payledger.server.api;
 
-import io.netty.util.AsciiString;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.payledger.server.http.Request;
@@ -13,14 +12,13 @@ enum Preference {
     /** Only its id. */
     MINIMAL;
 
-    private static final AsciiString PREFER = AsciiString.cached("Prefer");
     private static final String USUAL_SPELLING = "return=minimal";
     private static final Pattern RETURN = Pattern.compile("(?:^|,)[ \\t]*+return[ \\t]*+=[ \\t]*+\"?([^\",; \\t]*+)",
             Pattern.CASE_INSENSITIVE);
 
     /** The first that the request states counts, and one that is not understood is ignored. */
     static Preference of(Request request) {
-        String stated = request.listHeader(PREFER);
+        String stated = request.listHeader(Request.PREFER);
         if (stated.isEmpty()) return REPRESENTATION;
         if (stated.equals(USUAL_SPELLING)) return MINIMAL;
         Matcher first = RETURN.matcher(stated);

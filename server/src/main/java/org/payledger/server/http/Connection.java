@@ -6,7 +6,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -21,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One client's connection. It parses one request ahead and puts that in line. Requests that have started run side by
  * side, and their answers leave in order. Nothing more is parsed while the caller leaves an answer unread.
+ * Once a request has opened a stream, the lines of its body take the place of requests, and are answered in any order.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -47,6 +47,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Outbox outbox;
     private @Nullable RequestReader reader;
 
+    private @Nullable CallReader stream;
     /** The request whose body is arriving. If it has been refused already, the body is thrown away. */
     private @Nullable Exchange receiving;
     /** The whole request that has yet to start. */
@@ -57,7 +58,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean lastRequestSeen;
     private boolean closeAfterNext;
     private boolean inputEnded;
-    private boolean garbled;
+    /** Whether more input may come that will not be parsed. */
+    private boolean unread;
     private boolean lingering;
     private boolean ready;
     /** Whether the parser waits for the caller, and since when it has waited for this head or body. */
@@ -84,6 +86,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void closeAfterNext() {
         closeAfterNext = true;
+        if (stream != null) drain();
     }
 
     /** Takes no more requests, and closes once those begun are answered. */
@@ -100,7 +103,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void closeIfStalled(Limits limits, long nowNanos) {
-        boolean headIsDue = receiving == null && (!everRequested || (reader != null && reader.isMidRequest()));
+        boolean headIsDue = receiving == null && stream == null
+                && (!everRequested || (reader != null && reader.isMidRequest()));
         long starvedFor = starved ? nowNanos - starvedNanos : 0;
         if ((headIsDue && starvedFor > limits.headTimeout().toNanos())
                 || (receiving != null && starvedFor > limits.transferTimeout().toNanos())
@@ -173,7 +177,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void lineUp(Exchange exchange) {
         if (exchange.seeksKey) return;
-        boolean backlog = reader != null && reader.unparsedBytes() > UNPARSED_BYTES / 4;
+        boolean backlog = reader != null && stream == null && reader.unparsedBytes() > UNPARSED_BYTES / 4;
         loop.admission(exchange.lane).join(backlog ? new Backlog(exchange.caller) : exchange.caller, exchange);
         loop.wake();
     }
@@ -187,6 +191,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
             HttpObject part = null;
             try {
+                if (stream != null && nextCall(stream)) {
+                    if (waiting != null) return waiting;
+                    continue;
+                }
                 boolean wasMidRequest = reader.isMidRequest();
                 part = reader.next();
                 if (part == null) {
@@ -196,6 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 }
                 if (part instanceof HttpRequest head) begin(head);
                 if (part instanceof HttpContent content && receiving != null) receive(receiving, content);
+                if (part instanceof HttpContent content && stream != null) receiveCalls(stream, content);
             } catch (Exception e) {
                 fail(e);
             } finally {
@@ -209,32 +218,73 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean mayParse() {
         return receiving != null || (waiting == null && !lastRequestSeen && !outbox.isBlocked()
-                && underWayBytes + outbox.heldBytes() < PIPELINE_BYTES);
+                && (stream == null ? underWayBytes : 0) + outbox.heldBytes() < PIPELINE_BYTES);
     }
 
     private void begin(HttpRequest head) {
-        Exchange exchange = new Exchange(this, head, router.unmatched(), System.nanoTime());
+        MessageHead message = new MessageHead(head);
+        Exchange exchange = new Exchange(this, message, router.unmatched(), System.nanoTime());
         outbox.add(exchange);
         receiving = exchange;
         everRequested = true;
-        garbled = head.decoderResult().isFailure();
+        unread = head.decoderResult().isFailure();
         starved = false;
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         try {
-            Heads.check(exchange);
+            message.check();
             if (turnedAway != null) throw turnedAway;
             exchange.keepAlive = HttpUtil.isKeepAlive(head) && !closeAfterNext;
             router.match(exchange);
-            exchange.checkLength(HttpUtil.getContentLength(head, 0L));
+            if (exchange.opensStream()) {
+                // A stream has no end to wait for or to skip to, so it lines up at once, and is the connection's last request.
+                exchange.keepAlive = false;
+                unread = true;
+                if (message.isVersion10()) throw Problem.invalid("a stream needs HTTP/1.1");
+                receiving = null;
+                waiting = exchange;
+            } else {
+                exchange.expectBody(HttpUtil.getContentLength(head, 0L));
+            }
             identify(exchange);
             exchange.awaitsContinue = expectsContinue;
             if (expectsContinue) proceedSoon();
         } catch (Problem problem) {
             // A caller that was waiting for leave may or may not send its body now, so the stream cannot be trusted.
             if (expectsContinue) exchange.keepAlive = false;
-            answer(exchange, router.refusal(problem, head));
+            answer(exchange, router.refusal(problem, message));
         }
-        if (!exchange.keepAlive) lastRequestSeen = true;
+        if (!exchange.keepAlive && !isWaiting(exchange)) lastRequestSeen = true;
+    }
+
+    /** Begins the stream's next call, or ends the stream. False if more of its body is needed. */
+    private boolean nextCall(CallReader calls) {
+        if (!calls.hasCall()) {
+            lastRequestSeen |= calls.isComplete();
+            return calls.isComplete();
+        }
+        starved = false;
+        Call call = new Call(calls);
+        Exchange exchange = new Exchange(this, call, router.unmatched(), System.nanoTime());
+        outbox.add(exchange);
+        waiting = exchange;
+        try {
+            calls.read(call, exchange);
+            router.match(exchange);
+            exchange.checkBody();
+            identify(exchange);
+        } catch (Problem problem) {
+            answer(exchange, problem.response());
+        }
+        return true;
+    }
+
+    private void receiveCalls(CallReader calls, HttpContent content) {
+        if (content.decoderResult().isFailure()) {
+            lastRequestSeen = true;
+        } else {
+            calls.add(content.content(), content instanceof LastHttpContent);
+            unread = !calls.isComplete();
+        }
     }
 
     /** Callers take turns by API key. Those with none go by endpoint, and apart from any that have proved themselves. */
@@ -244,7 +294,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         boolean trusted = guard.check(exchange);
-        exchange.caller = exchange.head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        exchange.caller = Guard.header(exchange);
         if (trusted) {
             recognize();
             return;
@@ -273,11 +323,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (content.decoderResult().isFailure()) {
             exchange.keepAlive = false;
             lastRequestSeen = true;
-            garbled = true;
+            unread = true;
         }
         if (exchange.response != null) return;
         try {
-            Heads.checkSyntax(content.decoderResult());
+            MessageHead.checkSyntax(content.decoderResult());
             exchange.append(content.content());
             if (last) waiting = exchange;
         } catch (Problem problem) {
@@ -287,6 +337,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void start(Exchange exchange) {
         waiting = null;
+        if (exchange.opensStream()) {
+            stream = new CallReader(exchange.head);
+            answer(exchange, Exchange.STREAM_OPENED);
+            return;
+        }
         int cost = exchange.cost(lastReadBytes);
         underWayBytes += cost;
         loop.admission(exchange.lane).started(cost);
@@ -314,6 +369,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void answer(Exchange exchange, Response response) {
         if (isWaiting(exchange)) waiting = null;
         exchange.answer(response);
+        if (stream == null && !exchange.keepAlive) lastRequestSeen = true;
         if (reader == null) return;
         outbox.answered(exchange);
         proceedSoon();
@@ -335,6 +391,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         count();
         if (reader == null) return;
         if (outbox.hasEnded() || (lastRequestSeen && outbox.isEmpty())) {
+            outbox.endStream();
             if (!outbox.isBlocked()) end(reader);
         } else if (inputEnded && starved && !ready) {
             if (receiving != null && receiving.response == null) {
@@ -343,13 +400,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
             if (outbox.isEmpty()) close();
         } else if (!inputEnded) {
-            channel.config().setAutoRead(reader.unparsedBytes() < (receiving == null ? 1 : 8) * UNPARSED_BYTES);
+            channel.config().setAutoRead(
+                    reader.unparsedBytes() < (receiving == null && stream == null ? 1 : 8) * UNPARSED_BYTES);
         }
     }
 
     /** Closing with unread input would reset the connection and could destroy the answer, so it then waits a little. */
     private void end(RequestReader input) {
-        if (inputEnded || (receiving == null && input.unparsedBytes() == 0 && !garbled && !lingering)) {
+        if (inputEnded || (receiving == null && input.unparsedBytes() == 0 && !unread && !lingering)) {
             close();
         } else if (!lingering) {
             lingering = true;
@@ -365,7 +423,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         Exchange upload = receiving != null ? receiving : waiting;
         long holds = reader == null
                 ? 0
-                : reader.heldBytes() + outbox.heldBytes() + (upload == null ? 0 : upload.unstartedBytes());
+                : reader.heldBytes() + (stream == null ? 0 : stream.heldBytes()) + outbox.heldBytes()
+                        + (upload == null ? 0 : upload.unstartedBytes());
         long change = holds - heldBytes;
         if (heldBytes == 0 && holds > 0) holdingSinceNanos = System.nanoTime();
         heldBytes = holds;

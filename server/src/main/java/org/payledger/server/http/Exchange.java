@@ -1,30 +1,29 @@
 package org.payledger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.HttpMessageDecoderResult;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One request on a connection, from its head until its answer is written. */
+/** One request on a connection, or one call in its stream, from its head until its answer is written. */
 final class Exchange implements Admission.Waiter {
     /** What the answer to a connection's first read is taken to weigh. */
     static final int FIRST_READ_BYTES = 16 << 10;
+    static final Response STREAM_OPENED = new Response(200, "application/x-ndjson", new byte[0]);
+    static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
     /** About the size at which a shard ends a page. */
     private static final int PAGE_BYTES = 512 << 10;
     /** The work and memory that any request takes, whatever its size. */
     private static final int OVERHEAD_BYTES = 768;
     /** A body is held, parsed and sent on, and its answer repeats it. */
     private static final int BODY_WEIGHT = 4;
+    /** A body's array is at most this many times what has arrived. */
+    private static final int GROWTH = 4;
     private static final byte[] EMPTY = {};
     private static final byte[][] STATUS_LINES = IntStream.range(0, 600)
             .mapToObj(status -> ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n")
@@ -33,7 +32,7 @@ final class Exchange implements Admission.Waiter {
     private static final int HEAD_BYTES = 160;
 
     final Connection connection;
-    final HttpRequest head;
+    final Head head;
     final long startNanos;
     Endpoint endpoint;
     String parameter = "";
@@ -47,17 +46,16 @@ final class Exchange implements Admission.Waiter {
     @Nullable
     Response response;
 
-    private final int fixedBytes;
+    private @Nullable Fields parsedBody;
     private byte[] body = EMPTY;
     private int bodyLength;
+    private int declaredBytes = Integer.MAX_VALUE;
 
-    Exchange(Connection connection, HttpRequest head, Endpoint endpoint, long startNanos) {
+    Exchange(Connection connection, Head head, Endpoint endpoint, long startNanos) {
         this.connection = connection;
         this.head = head;
         this.endpoint = endpoint;
         this.startNanos = startNanos;
-        fixedBytes = OVERHEAD_BYTES
-                + (head.decoderResult() instanceof HttpMessageDecoderResult parsed ? parsed.totalSize() : 0);
     }
 
     @Override
@@ -81,24 +79,40 @@ final class Exchange implements Admission.Waiter {
      * @param lastReadBytes the size of the last answer to a read on its connection, which is the best guess at the next
      */
     int cost(int lastReadBytes) {
-        return fixedBytes + BODY_WEIGHT * bodyLength + switch (lane) {
+        return fixedBytes() + BODY_WEIGHT * bodyLength + switch (lane) {
             case WRITES, NOTIFICATIONS -> 0;
             case READS, OPERATIONS, PUBLIC -> lastReadBytes;
             case LISTS -> PAGE_BYTES;
         };
     }
 
-    /** A header that may be sent at most once. */
-    @Nullable
-    String header(CharSequence name) {
-        Iterator<? extends CharSequence> values = head.headers().valueCharSequenceIterator(name);
-        if (!values.hasNext()) return null;
-        String value = values.next().toString();
-        if (values.hasNext()) throw Problem.invalid("the header " + name + " is repeated");
-        return value;
+    /** Whether it asks for a stream, whose body is not its own. */
+    boolean opensStream() {
+        return endpoint.route().isStream() && head instanceof MessageHead;
     }
 
-    void checkLength(long bodyBytes) {
+    void expectBody(long declaredBytes) {
+        checkLength(declaredBytes);
+        if (declaredBytes > 0) this.declaredBytes = (int) declaredBytes;
+    }
+
+    void setBody(byte[] whole) {
+        body = whole;
+        bodyLength = whole.length;
+    }
+
+    /** @param length what it is taken to weigh */
+    void setBody(Fields parsed, int length) {
+        parsedBody = parsed;
+        bodyLength = length;
+    }
+
+    /** Checks a body that was set before the route was known. */
+    void checkBody() {
+        checkLength(body.length);
+    }
+
+    private void checkLength(long bodyBytes) {
         int limit = endpoint.route().maxBodyBytes();
         if (bodyBytes > limit) throw Problem.tooLarge("the body may have at most " + limit + " bytes");
     }
@@ -108,7 +122,8 @@ final class Exchange implements Admission.Waiter {
         int length = bodyLength + content.readableBytes();
         checkLength(length);
         if (length > body.length) {
-            body = Arrays.copyOf(body, Math.clamp(body.length * 2L, length, endpoint.route().maxBodyBytes()));
+            int most = Math.min(declaredBytes, endpoint.route().maxBodyBytes());
+            body = Arrays.copyOf(body, Math.min(most, length * (most == declaredBytes ? GROWTH : 2)));
         }
         content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
         bodyLength = length;
@@ -116,14 +131,16 @@ final class Exchange implements Admission.Waiter {
 
     void dropBody() {
         body = EMPTY;
+        parsedBody = null;
         bodyLength = 0;
     }
 
     CompletableFuture<Response> handle(Loop loop) {
-        byte[] whole = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+        byte[] whole = parsedBody != null ? null : body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+        Request request = new Request(this, whole, parsedBody, bodyLength, loop);
         dropBody();
         try {
-            return endpoint.route().handler().handle(new Request(this, whole, loop));
+            return endpoint.route().handler().handle(request);
         } catch (RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }
@@ -141,12 +158,12 @@ final class Exchange implements Admission.Waiter {
 
     /** The memory that it holds until it starts or is refused. */
     int unstartedBytes() {
-        return response == null ? fixedBytes + body.length : 0;
+        return response == null ? fixedBytes() + Math.max(body.length, bodyLength) : 0;
     }
 
     /** The memory that it holds from its answer until that is written. */
     int answeredBytes() {
-        return fixedBytes + responseBytes();
+        return fixedBytes() + responseBytes();
     }
 
     /** About how many bytes {@link #writeResponse} needs. */
@@ -155,14 +172,29 @@ final class Exchange implements Admission.Waiter {
         return HEAD_BYTES + answer.headers().length() + answer.body().length;
     }
 
-    void writeResponse(ByteBuf out, String dateLine) {
+    void writeResponse(ByteBuf out, byte[] dateLine) {
         Response answer = Objects.requireNonNull(response);
-        out.writeBytes(STATUS_LINES[answer.status()]);
+        if (head instanceof Call call) {
+            call.writeAnswer(out, answer);
+            return;
+        }
+        if (isOpenStream() && awaitsContinue) out.writeBytes(CONTINUE);
+        out.writeBytes(STATUS_LINES[answer.status()]).writeBytes(dateLine);
+        String length = isOpenStream() ? "Transfer-Encoding: chunked" : "Content-Length: " + answer.body().length;
         String persistence = !keepAlive
                 ? "Connection: close\r\n"
-                : head.protocolVersion().equals(HttpVersion.HTTP_1_0) ? "Connection: keep-alive\r\n" : "";
-        ByteBufUtil.writeAscii(out, dateLine + "Content-Type: " + answer.contentType() + "\r\nContent-Length: "
-                + answer.body().length + "\r\n" + answer.headers() + persistence + "\r\n");
+                : ((MessageHead) head).isVersion10() ? "Connection: keep-alive\r\n" : "";
+        out.writeBytes(("Content-Type: " + answer.contentType() + "\r\n" + length + "\r\n" + answer.headers()
+                + persistence + "\r\n").getBytes(StandardCharsets.ISO_8859_1));
         if (!head.method().equals(HttpMethod.HEAD)) out.writeBytes(answer.body());
+    }
+
+    /** Whether its response is only a head, which the answers of its calls follow. */
+    boolean isOpenStream() {
+        return opensStream() && Objects.requireNonNull(response).status() == STREAM_OPENED.status();
+    }
+
+    private int fixedBytes() {
+        return OVERHEAD_BYTES + head.size();
     }
 }

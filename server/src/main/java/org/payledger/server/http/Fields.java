@@ -32,7 +32,11 @@ public final class Fields {
     }
 
     public static Fields parse(byte[] body) {
-        try (JsonParser parser = Json.parser(body)) {
+        return parse(body, 0, body.length);
+    }
+
+    static Fields parse(byte[] bytes, int from, int length) {
+        try (JsonParser parser = Json.parser(bytes, from, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) throw Problem.invalid("the body must be a JSON object");
             Fields fields = readObject(parser);
             if (parser.nextToken() != null) throw Problem.invalid("the body has more after its JSON object");
@@ -113,6 +117,10 @@ public final class Fields {
 
     public boolean has(String name) {
         return find(name) != null;
+    }
+
+    boolean isString(String name) {
+        return find(name) instanceof String;
     }
 
     public String string(String name) {

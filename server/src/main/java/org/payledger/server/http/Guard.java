@@ -61,8 +61,8 @@ final class Guard {
         return route.method().equals(HttpMethod.GET) && DIAGNOSTIC_PATHS.contains(route.path());
     }
 
-    private static String header(Exchange exchange) {
-        String header = exchange.header(HttpHeaderNames.AUTHORIZATION);
+    static String header(Exchange exchange) {
+        String header = exchange.head.header(HttpHeaderNames.AUTHORIZATION);
         if (header == null || !header.regionMatches(true, 0, Authenticator.SCHEME, 0, Authenticator.SCHEME.length())) {
             throw Problem.unauthorized("send an API key in the header Authorization: Bearer <key>");
         }
@@ -80,8 +80,10 @@ final class Guard {
     }
 
     /** Takes the same time wherever the headers differ, since callers behind a proxy share its connections. */
+    @SuppressWarnings("ReferenceEquality") // The calls of a stream share one header.
     private boolean isLast(String header) {
         String last = lastHeader;
+        if (last == header) return true;
         if (last == null || last.length() != header.length()) return false;
         int difference = 0;
         for (int i = 0; i < header.length(); i++) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DateFormatter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.List;
@@ -45,7 +46,7 @@ final class Loop {
     private boolean anyWaited;
     private long turnedNanos = System.nanoTime();
     private long dateSecond;
-    private String dateLine = "";
+    private byte[] dateLine = {};
 
     Loop(EventLoop eventLoop, Gateway gateway, long memoryBytes, int roomBytes) {
         this.eventLoop = eventLoop;
@@ -72,7 +73,7 @@ final class Loop {
     }
 
     /** The {@code Date} header of this turn's answers. */
-    String dateLine() {
+    byte[] dateLine() {
         return dateLine;
     }
 
@@ -164,7 +165,7 @@ final class Loop {
         long millis = System.currentTimeMillis();
         if (millis / 1000 != dateSecond) {
             dateSecond = millis / 1000;
-            dateLine = "Date: " + DateFormatter.format(new Date(millis)) + "\r\n";
+            dateLine = ("Date: " + DateFormatter.format(new Date(millis)) + "\r\n").getBytes(StandardCharsets.US_ASCII);
         }
         return elapsed;
     }

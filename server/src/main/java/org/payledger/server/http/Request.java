@@ -8,14 +8,20 @@ import org.payledger.ledger.gateway.Gateway;
 /** A whole request whose caller has the route's permission. */
 public final class Request {
     public static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+    public static final AsciiString PREFER = AsciiString.cached("Prefer");
 
     private final Exchange exchange;
-    private final byte[] body;
     private final Loop loop;
+    private final int bodyLength;
+    /** Null if the body came as an object within a call, and is parsed already, or if it has been taken. */
+    private byte @Nullable [] body;
+    private @Nullable Fields parsed;
 
-    Request(Exchange exchange, byte[] body, Loop loop) {
+    Request(Exchange exchange, byte @Nullable [] body, @Nullable Fields parsed, int bodyLength, Loop loop) {
         this.exchange = exchange;
         this.body = body;
+        this.parsed = parsed;
+        this.bodyLength = bodyLength;
         this.loop = loop;
     }
 
@@ -31,28 +37,38 @@ public final class Request {
 
     /** A header that may be sent at most once. */
     public @Nullable String header(CharSequence name) {
-        return exchange.header(name);
+        return exchange.head.header(name);
     }
 
     /** A header that is a list, with the values of all its lines joined by commas. Empty if it was not sent. */
     public String listHeader(CharSequence name) {
-        return String.join(",", exchange.head.headers().getAll(name));
+        return exchange.head.listHeader(name);
     }
 
+    /** The idempotency key of a call in a stream, which has it as a field. */
+    public @Nullable String callKey() {
+        return exchange.head instanceof Call call ? call.key() : null;
+    }
+
+    /** The exact bytes, as a signature covers them. */
     public byte[] body() {
+        if (body == null) throw Problem.invalid("'body' must be a string here, that holds the exact text");
         return body;
     }
 
     public int bodyLength() {
-        return body.length;
+        return bodyLength;
     }
 
-    /** The body as a JSON object. */
+    /** Takes the body as a JSON object. The request lets go of it, since the collector copies all that is in flight. */
     public Fields json() {
-        return Fields.parse(body);
+        Fields fields = parsed != null ? parsed : Fields.parse(body());
+        parsed = null;
+        body = null;
+        return fields;
     }
 
-    /** The body as a JSON object, which may hold only the fields named. */
+    /** Takes the body as a JSON object, which may hold only the fields named. */
     public Fields fields(String... known) {
         return json().only(known);
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 public record Response(int status, String contentType, byte[] body, String headers) {
     public static final String JSON = "application/json";
     public static final String PROBLEM = "application/problem+json";
+    private static final String REPLAYED = "Idempotent-Replayed: true\r\n";
 
     public Response(int status, String contentType, byte[] body) {
         this(status, contentType, body, "");
@@ -29,6 +30,15 @@ public record Response(int status, String contentType, byte[] body, String heade
             throw new IllegalArgumentException("the value of " + name + " has a line break");
         }
         return new Response(status, contentType, body, headers + name + ": " + value + "\r\n");
+    }
+
+    /** This answer, as that of a request whose result was already recorded. */
+    public Response asReplay() {
+        return new Response(status, contentType, body, headers + REPLAYED);
+    }
+
+    boolean isReplay() {
+        return headers.contains(REPLAYED);
     }
 
     /** This answer, for a handler that has nothing to wait for. */

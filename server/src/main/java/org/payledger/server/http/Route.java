@@ -11,6 +11,15 @@ import java.util.function.Function;
 public record Route(HttpMethod method, String path, Permission permission, int maxBodyBytes,
         Function<String, Lane> lane,
         Handler handler) {
+    /** A connection opens a stream itself, so only a call within one can reach this. */
+    static final Handler STREAM = _ -> {
+        throw Problem.invalid("a stream cannot hold another");
+    };
+
+    boolean isStream() {
+        return handler.equals(STREAM);
+    }
+
     @Override
     public String toString() {
         return method + " " + path;

@@ -2,7 +2,6 @@ package org.payledger.server.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,7 +75,7 @@ final class Router {
     }
 
     /** The answer to a request that is refused for its head. A 405 must say which methods are allowed. */
-    Response refusal(Problem problem, HttpRequest head) {
+    Response refusal(Problem problem, Head head) {
         if (problem.status() != 405) return problem.response();
         String path = pathOf(head.uri());
         Map<HttpMethod, Endpoint> endpoints = literals.get(path);

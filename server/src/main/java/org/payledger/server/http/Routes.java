@@ -32,6 +32,11 @@ public final class Routes {
         return add(HttpMethod.POST, path, permission, Limits.LARGE_BODY_BYTES, handler);
     }
 
+    /** A request whose body is a stream of calls to the other routes, and whose response is their answers. */
+    public Routes stream(String path, Permission permission) {
+        return add(new Route(HttpMethod.POST, path, permission, 0, _ -> Lane.READS, Route.STREAM));
+    }
+
     public Routes delete(String path, Permission permission, Handler handler) {
         return add(HttpMethod.DELETE, path, permission, Limits.BODY_BYTES, handler);
     }

@@ -96,6 +96,17 @@ public final class Wire implements AutoCloseable {
         return new Answer(status, headers, "");
     }
 
+    /** The next chunk of a chunked body, which is empty at its end. */
+    public String readChunk() {
+        try {
+            String chunk = new String(in.readNBytes(Integer.parseInt(line(), 16)), UTF_8);
+            line();
+            return chunk;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Waits for the next byte, and tells whether the server closed the connection instead. */
     public boolean atEnd() throws IOException {
         return in.read() < 0;
