@@ -1,8 +1,6 @@
 package org.payledger.ledger.shard;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import org.payledger.ledger.codec.Encoder;
 
 /**
@@ -12,9 +10,10 @@ import org.payledger.ledger.codec.Encoder;
 final class ReplacedRows {
     private static final int MAX_BYTES = 32 << 20;
 
-    /** The notes of the writes that came before any journal record after a position. */
-    private record Page(long position, byte[] notes) {}
+    /** Covers the notes of the writes that came before any journal record after a position. */
+    private record Page(long position, int length) {}
 
+    /** One array is used throughout, since notes live long enough for the collector to copy them more than once. */
     private final Encoder notes = new Encoder(1 << 10);
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
     private int pageBytes;
@@ -29,22 +28,25 @@ final class ReplacedRows {
 
     /** Called whenever the clock moves, with the journal's last position. */
     void endPage(long position) {
-        if (notes.size() == 0) return;
-        pageBytes += notes.size();
-        pages.add(new Page(position, notes.take()));
+        if (notes.size() == pageBytes) return;
+        pages.add(new Page(position, notes.size() - pageBytes));
+        pageBytes = notes.size();
         if (pageBytes <= MAX_BYTES) return;
         noting = false;
         pages.clear();
+        notes.truncate(0);
         pageBytes = 0;
     }
 
     /** See {@link Shard#takeReplacedRows}. */
-    List<byte[]> take(long position) {
-        List<byte[]> taken = new ArrayList<>();
-        while (!pages.isEmpty() && pages.getFirst().position <= position) {
-            taken.add(pages.removeFirst().notes);
-            pageBytes -= taken.getLast().length;
-        }
+    int take(long position, Encoder into) {
+        int taken = 0;
+        while (!pages.isEmpty() && pages.getFirst().position <= position)
+            taken += pages.removeFirst().length;
+        into.writeRaw(notes.array(), 0, taken);
+        System.arraycopy(notes.array(), taken, notes.array(), 0, notes.size() - taken);
+        notes.truncate(notes.size() - taken);
+        pageBytes -= taken;
         noting = true;
         return taken;
     }

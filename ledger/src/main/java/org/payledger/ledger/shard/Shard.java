@@ -220,12 +220,12 @@ public final class Shard {
     }
 
     /**
-     * Hands over the account rows that were replaced, up to a journal position at which a log entry ended. Each array
-     * holds keys and rows in turn, oldest first. A new account's row is empty. The first call starts the notes.
+     * Appends the account rows that were replaced, up to a journal position at which a log entry ended: keys and rows in
+     * turn, oldest first. A new account's row is empty. The first call starts the notes. Returns their length in bytes.
      */
-    public List<byte[]> takeReplacedRows(long position) {
+    public int takeReplacedRows(long position, Encoder into) {
         book.replaced.endPage(journal.lastPosition());
-        return book.replaced.take(position);
+        return book.replaced.take(position, into);
     }
 
     private void leaveFor(long time) {

@@ -50,4 +50,10 @@ public interface StoreReader {
 
     /** The journal record at a position from 1 to {@link #lastPosition}. */
     byte[] read(long position);
+
+    /** The same, but points a slice at the record, which is good until the next call on the store. */
+    default void read(long position, Slice record) {
+        byte[] found = read(position);
+        record.set(found, 0, found.length);
+    }
 }

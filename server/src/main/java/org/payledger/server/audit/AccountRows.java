@@ -16,8 +16,12 @@ final class AccountRows {
         try {
             return bytes == null ? null : codec.decode(bytes);
         } catch (MalformedException e) {
-            findings.addAccount(Finding.Kind.UNREADABLE, account, "has a row that cannot be decoded");
+            reportUnreadable(account, findings);
             return null;
         }
+    }
+
+    static void reportUnreadable(String account, Findings findings) {
+        findings.addAccount(Finding.Kind.UNREADABLE, account, "has a row that cannot be decoded");
     }
 }

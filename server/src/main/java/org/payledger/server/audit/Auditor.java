@@ -16,13 +16,17 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.payledger.ledger.model.Ids;
 import org.payledger.net.Network;
+import org.payledger.runtime.LowPriority;
 import org.payledger.server.http.Routes;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's audit: one thread watches and scrubs its replicas, and another compares them with their peers. */
+/**
+ * A node's audit: one thread watches and scrubs its replicas, and another compares them with their peers. Both give way
+ * to the loops.
+ */
 public final class Auditor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
     private static final Duration ROUND = Duration.ofSeconds(1);
@@ -37,8 +41,8 @@ public final class Auditor implements AutoCloseable {
     private final Desk desk;
     private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
     private final Set<String> logged = new HashSet<>();
-    private final ScheduledExecutorService rounds = thread("audit");
-    private final ScheduledExecutorService comparisons = thread("audit-peers");
+    private final ScheduledExecutorService rounds = thread("audit-");
+    private final ScheduledExecutorService comparisons = thread("audit-peers-");
     private final Meters meters;
 
     public Auditor(Site site, Network network, MeterRegistry registry) {
@@ -131,6 +135,6 @@ public final class Auditor implements AutoCloseable {
     }
 
     private static ScheduledExecutorService thread(String name) {
-        return Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name(name).daemon().factory());
+        return Executors.newSingleThreadScheduledExecutor(LowPriority.threads(name));
     }
 }

@@ -6,18 +6,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.net.Service;
+import org.payledger.runtime.LowPriority;
 import org.payledger.storage.StoreView;
 
 /** Answers other nodes' {@link Question}s, and runs the verifications that are started on this node. */
 final class Desk implements AutoCloseable {
     /** Half of the cores, so that payments keep the rest. */
     private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    private static final long IDLE_SECONDS = 1;
     private static final ThreadFactory FACTORY = Thread.ofPlatform().name("verify-", 0).daemon().factory();
 
     private static final Codec<Question.Held> HELD = Codec.of(Question.Held.class);
@@ -29,11 +34,11 @@ final class Desk implements AutoCloseable {
     private final IntFunction<Findings> replicaFindings;
     private final Map<Part, Inspection> inspections = new ConcurrentHashMap<>();
     // Steps wait for other nodes' answers, so the two must not share threads.
-    private final ExecutorService steps = Executors.newFixedThreadPool(THREADS, FACTORY);
-    private final ExecutorService matches = Executors.newFixedThreadPool(THREADS, FACTORY);
-    // A scan may first wait for its replica's clock, and then takes the processor for longer than a virtual thread should.
-    private final ExecutorService scans = Executors.newCachedThreadPool(FACTORY);
-    private final ExecutorService answers = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService steps = boundedThreads();
+    private final ExecutorService matches = boundedThreads();
+    /** An answer may wait for its replica's clock, or for other nodes, so none waits for a thread. */
+    private final ExecutorService answers = new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS,
+            new SynchronousQueue<>(), LowPriority.threads("audit-desk-"));
     private final HeldViews views;
     private @Nullable Verification latest;
 
@@ -45,11 +50,7 @@ final class Desk implements AutoCloseable {
         views = new HeldViews(site);
         peers.network().serve(Service.AUDIT, (_, request, responder) -> {
             Question question = Peers.QUESTIONS.decode(request);
-            ExecutorService threads = switch (question) {
-                case Question.Claims _ -> matches;
-                case Question.Rows _ -> scans;
-                default -> answers;
-            };
+            ExecutorService threads = question instanceof Question.Claims ? matches : answers;
             if (threads.isShutdown()) {
                 responder.refuse("the node is stopping");
                 return;
@@ -62,6 +63,13 @@ final class Desk implements AutoCloseable {
                 }
             });
         });
+    }
+
+    private static ExecutorService boundedThreads() {
+        var pool = new ThreadPoolExecutor(THREADS, THREADS, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(),
+                FACTORY);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /** Starts a verification, unless one started here is still running. Returns its job. */
@@ -81,7 +89,6 @@ final class Desk implements AutoCloseable {
     public void close() {
         steps.shutdown();
         matches.shutdown();
-        scans.shutdown();
         answers.shutdown();
         views.releaseAll();
     }

@@ -3,6 +3,7 @@ package org.payledger.server.audit;
 import java.util.List;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.store.Slice;
 
 /** A number in an account's row that is a plain sum over the journal. */
 enum Figure {
@@ -13,11 +14,19 @@ enum Figure {
     static final List<Figure> ALL = List.of(values());
 
     /** Receives what journal records add to figures. */
-    @FunctionalInterface
     interface Sink {
-        Sink NONE = (_, _, _, _) -> {};
+        Sink NONE = new Sink() {
+            @Override
+            public void select(Slice account, String currency) {}
 
-        void add(String account, String currency, Figure figure, long amount);
+            @Override
+            public void add(Figure figure, long amount) {}
+        };
+
+        /** Names the account that the next amounts belong to, by its id in UTF-8. */
+        void select(Slice account, String currency);
+
+        void add(Figure figure, long amount);
     }
 
     private final String words;

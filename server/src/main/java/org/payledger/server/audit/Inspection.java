@@ -86,7 +86,8 @@ final class Inspection {
             view().close();
             keys = new KeyCheck(surelyRetainedAfter(keyHorizon));
             Rights rights = new Rights(site, findings, true);
-            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()), keys::observe);
+            Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()),
+                    (_, position, time, cause) -> keys.observe(position, time, cause));
             for (boolean complete = false; !complete;) {
                 Courtesy step = new Courtesy();
                 try (StoreView view = view()) {

@@ -1,16 +1,14 @@
 package org.payledger.server.audit;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.StoreView;
@@ -26,16 +24,19 @@ final class Interval implements AutoCloseable {
     private final StoreView start;
     private final long startNanos;
     private final Findings findings;
+    private final RewrittenAccounts rewritten;
     private final Sketch sketch = new Sketch(1);
-    /** The rights that each rewritten account had received at the start, by its hash. */
-    private final LongObjectMap<Exact> received;
-    private final Encoder keys = new Encoder(1 << 10);
+    private final StoredAccount row;
+    private final Slice value = new Slice();
+    private byte[] key = {};
 
-    Interval(StoreView start, long startNanos, int expectedAccounts, Findings findings) {
+    Interval(StoreView start, long startNanos, RewrittenAccounts rewritten, Findings findings) {
         this.start = start;
         this.startNanos = startNanos;
         this.findings = findings;
-        received = new LongObjectHashMap<>(2 * expectedAccounts + 1);
+        this.rewritten = rewritten;
+        row = new StoredAccount(findings);
+        rewritten.clear();
     }
 
     StoreView start() {
@@ -47,7 +48,7 @@ final class Interval implements AutoCloseable {
     }
 
     int accounts() {
-        return received.size();
+        return rewritten.keys().count();
     }
 
     /** Takes the records that follow the start. */
@@ -55,60 +56,63 @@ final class Interval implements AutoCloseable {
         return sketch;
     }
 
-    /** Takes some of {@link Site#replacedRows}. An account's first is its row at the start. */
-    void note(byte[] replaced) {
-        for (Decoder in = new Decoder(replaced); in.hasMore();) {
-            byte[] key = in.readBytes();
-            byte[] bytes = in.readBytes();
-            String account = RowKeys.accountOf(key);
-            long hash = sketch.hash(account);
-            if (received.containsKey(hash)) continue;
-            AccountRow row = decode(account, bytes.length == 0 ? null : bytes);
-            if (row != null) sketch.add(0, account, row);
-            received.put(hash, receivedBy(row));
-            keys.writeBytes(key);
+    /** Takes some of {@link Site#takeReplacedRows}. An account's first is its row at the start. */
+    void note(Encoder replaced) {
+        byte[] bytes = replaced.array();
+        for (Decoder in = new Decoder(bytes, 0, replaced.size()); in.hasMore();) {
+            int keyLength = in.readLength();
+            int keyAt = in.skip(keyLength);
+            int rowLength = in.readLength();
+            int rowAt = in.skip(rowLength);
+            long hash = sketch.hash(row.name(bytes, keyAt, keyLength).id);
+            if (rewritten.add(hash, bytes, keyAt, keyLength) && rowLength > 0 && row.load(bytes, rowAt, rowLength)) {
+                sketch.add(0, row);
+                if (row.received().signum() != 0) rewritten.setReceivedAtStart(hash, row.received());
+            }
         }
     }
 
     /** It must have been given everything up to the end of the later view. */
     void check(StoreReader end, Rights rights) {
-        List<byte[]> some = new ArrayList<>();
-        for (Decoder in = new Decoder(keys.take()); in.hasMore(); some.clear()) {
-            while (in.hasMore() && some.size() < PREFETCHED)
-                some.add(in.readBytes());
+        Keys all = rewritten.keys();
+        Keys some = new Keys();
+        for (int first = 0; first < all.count(); first += PREFETCHED) {
+            some.clear();
+            for (int i = first; i < Math.min(first + PREFETCHED, all.count()); i++)
+                some.add(all.bytes(), all.offset(i), all.length(i));
             end.prefetch(Table.ACCOUNTS, some);
-            for (byte[] key : some) {
-                String account = RowKeys.accountOf(key);
-                AccountRow row = decode(account, end.get(Table.ACCOUNTS, key));
-                if (row == null) continue;
-                sketch.subtract(0, account, row);
-                // Few accounts have received any rights, which saves the others a look-up.
-                rights.check(end, account, row, receivedBy(row).signum() == 0
-                        ? Exact.ZERO
-                        : Objects.requireNonNull(received.get(sketch.hash(account))));
-            }
+            for (int i = 0; i < some.count(); i++)
+                subtractRow(end, some.bytes(), some.offset(i), some.length(i), rights);
         }
         if (!sketch.agrees(0)) checkEach(end, rights);
+    }
+
+    private void subtractRow(StoreReader end, byte[] keys, int from, int length, Rights rights) {
+        if (key.length < length) key = Arrays.copyOf(key, 2 * length);
+        System.arraycopy(keys, from, key, 0, length);
+        if (!end.find(Table.ACCOUNTS, key, length, value)) return;
+        if (!row.name(key, 0, length).load(value.bytes, value.offset, value.length)) return;
+        sketch.subtract(0, row);
+        rights.check(end, row,
+                row.received().signum() == 0 ? Exact.ZERO : rewritten.receivedAtStart(sketch.hash(row.id)));
     }
 
     private void checkEach(StoreReader end, Rights rights) {
         Tallies tallies = new Tallies();
         new JournalReader(findings.fresh(), start).readTo(end, Long.MAX_VALUE, tallies);
         for (Tallies.Tally tally : tallies.all()) {
-            byte[] key = RowKeys.account(tally.account);
-            AccountRow before = decode(tally.account, start.get(Table.ACCOUNTS, key));
-            AccountRow after = decode(tally.account, end.get(Table.ACCOUNTS, key));
-            Tallies.check(tally.account, tally, before, after, findings);
-            if (after != null) rights.check(end, tally.account, after, receivedBy(before));
+            byte[] rowKey = RowKeys.account(tally.account);
+            byte[] stored = end.get(Table.ACCOUNTS, rowKey);
+            AccountRow before = decode(tally.account, start.get(Table.ACCOUNTS, rowKey));
+            Tallies.check(tally.account, tally, before, decode(tally.account, stored), findings);
+            if (stored != null && row.name(rowKey, 0, rowKey.length).load(stored, 0, stored.length)) {
+                rights.check(end, row, before == null ? Exact.ZERO : before.counters().received());
+            }
         }
     }
 
-    private @Nullable AccountRow decode(String account, byte @Nullable [] row) {
-        return AccountRows.decode(AccountRows.ROW, account, row, findings);
-    }
-
-    private static Exact receivedBy(@Nullable AccountRow row) {
-        return row == null ? Exact.ZERO : row.counters().received();
+    private @Nullable AccountRow decode(String account, byte @Nullable [] stored) {
+        return AccountRows.decode(AccountRows.ROW, account, stored, findings);
     }
 
     @Override

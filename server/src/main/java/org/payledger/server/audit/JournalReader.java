@@ -1,38 +1,43 @@
 package org.payledger.server.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Added;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 
 /** Reads a journal in order, through any number of views. Checks each transaction's sum, and the hash chain. */
 final class JournalReader {
     private static final int MAX_BROKEN_STRETCHES = 4;
-    private static final Codec<Head> HEADS = Codec.of(Head.class);
 
     /** The positions from {@code first} to {@code last}, both included. */
     record Stretch(long first, long last) {}
 
-    /** What a {@link Transaction} starts with. */
-    private record Head(long time, Cause cause, @Added long keyPrefix) {}
+    /** Is shown each transaction, without its entries or a payment's metadata. */
+    @FunctionalInterface
+    interface Observer {
+        Observer NONE = (_, _, _, _) -> {};
+
+        void observe(StoreReader view, long position, long time, Cause cause);
+    }
 
     private final Findings findings;
-    private final BiConsumer<StoreReader, Recorded> observer;
+    private final Observer observer;
+    private final Slice bytes = new Slice();
+    private final JournalRecord record = new JournalRecord();
     private final MessageDigest run = Hashes.sha256();
     private final List<Stretch> broken = new ArrayList<>();
     private long position;
@@ -42,7 +47,7 @@ final class JournalReader {
     private boolean inRun;
 
     /** Starts at the beginning, and shows every transaction to the observer. */
-    JournalReader(Findings findings, BiConsumer<StoreReader, Recorded> observer) {
+    JournalReader(Findings findings, Observer observer) {
         this.findings = findings;
         this.observer = observer;
         this.chain = new byte[run.getDigestLength()];
@@ -50,7 +55,7 @@ final class JournalReader {
 
     /** Starts at the end of a view, taking what came before on trust. */
     JournalReader(Findings findings, StoreReader view) {
-        this(findings, (_, _) -> {});
+        this(findings, Observer.NONE);
         chain = Header.read(view).chain();
         position = view.lastPosition();
         vouchedPosition = position;
@@ -67,12 +72,8 @@ final class JournalReader {
 
     /** The record at a position, or null if its bytes are not one. */
     static @Nullable Recorded recordAt(StoreReader view, int shard, long position) {
-        return decode(shard, position, view.read(position));
-    }
-
-    private static @Nullable Recorded decode(int shard, long position, byte[] bytes) {
         try {
-            return new Recorded(shard, position, Transaction.CODEC.decode(bytes));
+            return new Recorded(shard, position, Transaction.CODEC.decode(view.read(position)));
         } catch (MalformedException e) {
             return null;
         }
@@ -81,49 +82,41 @@ final class JournalReader {
     /** Reads up to a position, or to the end of the view if that is sooner. Returns whether it is at that end. */
     boolean readTo(StoreReader view, long end, Figure.Sink sink) {
         for (long last = Math.min(end, view.lastPosition()); position < last;) {
-            byte[] bytes = view.read(position + 1);
-            Recorded recorded = decode(findings.shard(), ++position, bytes);
-            if (recorded == null) {
-                unreadable();
-            } else {
-                enter(recorded.time(), recorded.cause());
-                check(view, recorded, sink);
-            }
-            hash(bytes);
+            if (next(view, true)) check(view, sink);
         }
         return finish(view);
     }
 
     /** Reads to the end of a view, checking only the chain. */
     void skim(StoreReader view) {
-        while (position < view.lastPosition()) {
-            byte[] bytes = view.read(position + 1);
-            position++;
-            try {
-                Head head = HEADS.read(new Decoder(bytes));
-                enter(head.time, head.cause);
-            } catch (MalformedException e) {
-                unreadable();
-            }
-            hash(bytes);
-        }
+        while (position < view.lastPosition())
+            next(view, false);
         finish(view);
     }
 
-    private void unreadable() {
-        findings.add(Finding.Kind.UNREADABLE, "the record at position " + position, "is not a transaction");
+    /** Takes the next record into the chain. Returns whether it is a transaction. */
+    private boolean next(StoreReader view, boolean withLegs) {
+        view.read(position + 1, bytes);
+        position++;
+        boolean readable = true;
+        try {
+            record.readHead(bytes);
+            if (withLegs) record.readLegs();
+            enter(record.time(), record.cause());
+        } catch (MalformedException _) {
+            findings.add(Finding.Kind.UNREADABLE, "the record at position " + position, "is not a transaction");
+            readable = false;
+        }
+        if (!inRun) run.update(chain);
+        inRun = true;
+        run.update(bytes.bytes, bytes.offset, bytes.length);
+        return readable;
     }
 
     private void enter(long time, Cause cause) {
         if (time != runTime) endRun();
         runTime = time;
         if (cause instanceof Cause.Seal seal) vouch(seal.chain(), seal.totals(), position - 1);
-    }
-
-    private void hash(byte[] record) {
-        if (!inRun) run.update(chain);
-        inRun = true;
-        run.update(record);
     }
 
     private boolean finish(StoreReader view) {
@@ -140,51 +133,66 @@ final class JournalReader {
         inRun = false;
     }
 
-    private void check(StoreReader view, Recorded recorded, Figure.Sink sink) {
-        switch (recorded.cause()) {
-            case Cause.Hold hold -> sink.add(hold.customer(), hold.currency(), Figure.RESERVED, hold.amount());
-            case Cause.HoldEnd end -> release(view, recorded, end.hold(), sink);
-            case Cause.Payment payment when payment.hold() != null -> release(view, recorded, payment.hold(), sink);
-            default -> {
-            }
+    private void check(StoreReader view, Figure.Sink sink) {
+        Cause cause = record.cause();
+        // The legs come first, since another read of the view may overwrite their ids.
+        for (int i = 0; i < record.legCount(); i++) {
+            JournalRecord.Leg leg = record.leg(i);
+            if (leg.amount == 0 && !(i == Cause.Payment.MERCHANT && cause instanceof Cause.Payment)) continue;
+            sink.select(leg.account, leg.currency);
+            sink.add(leg.amount > 0 ? Figure.CREDITS : Figure.DEBITS, leg.amount > 0 ? leg.amount : -leg.amount);
+            sink.add(Figure.LAST_POSITION, leg.back == 0 ? position : leg.back);
         }
-        List<Entry> entries = recorded.entries();
-        for (int i = 0; i < entries.size(); i++) {
-            Entry entry = entries.get(i);
-            if (i == 0 || !entry.currency().equals(entries.get(i - 1).currency())) checkSum(recorded, entry.currency());
-            boolean merchants = i == Cause.Payment.MERCHANT && recorded.cause() instanceof Cause.Payment;
-            if (entry.amount() == 0 && !merchants) continue;
-            sink.add(entry.account(), entry.currency(), entry.amount() > 0 ? Figure.CREDITS : Figure.DEBITS,
-                    entry.amount() > 0 ? entry.amount() : -entry.amount());
-            sink.add(entry.account(), entry.currency(), Figure.LAST_POSITION,
-                    entry.back() == 0 ? position : entry.back());
+        for (int i = 0; i < record.legCount(); i++) {
+            String currency = record.leg(i).currency;
+            if (i == 0 || !currency.equals(record.leg(i - 1).currency)) checkSum(view, currency);
         }
-        observer.accept(view, recorded);
+        if (cause instanceof Cause.Payment payment) {
+            if (payment.hold() != null) release(view, payment.hold(), sink);
+        } else if (cause instanceof Cause.Hold hold) {
+            add(hold, Figure.RESERVED, sink);
+        } else if (cause instanceof Cause.HoldEnd end) {
+            release(view, end.hold(), sink);
+        }
+        observer.observe(view, position, record.time(), cause);
     }
 
     /** Sums the amounts' halves apart, so that no values can wrap round to zero. */
-    private void checkSum(Recorded recorded, String currency) {
+    private void checkSum(StoreReader view, String currency) {
         long high = 0;
         long low = 0;
-        for (Entry entry : recorded.entries()) {
-            if (!entry.currency().equals(currency)) continue;
-            high += entry.amount() >> Integer.SIZE;
-            low += entry.amount() & 0xFFFF_FFFFL;
+        for (int i = 0; i < record.legCount(); i++) {
+            JournalRecord.Leg leg = record.leg(i);
+            if (!leg.currency.equals(currency)) continue;
+            high += leg.amount >> Integer.SIZE;
+            low += leg.amount & 0xFFFF_FFFFL;
         }
         if ((int) low == 0 && high + (low >> Integer.SIZE) == 0) return;
         BigInteger net = BigInteger.valueOf(high).shiftLeft(Integer.SIZE).add(BigInteger.valueOf(low));
-        findings.addTransaction(Finding.Kind.UNBALANCED, recorded, "sums to " + net + " in " + currency);
+        report(view, Finding.Kind.UNBALANCED, "sums to " + net + " in " + currency);
     }
 
-    private void release(StoreReader view, Recorded recorded, Cause.Earlier earlier, Figure.Sink sink) {
+    private void release(StoreReader view, Cause.Earlier earlier, Figure.Sink sink) {
         Recorded placed = earlier.positions() > 0 && earlier.positions() < position
                 ? recordAt(view, findings.shard(), position - earlier.positions())
                 : null;
         if (placed != null && placed.cause() instanceof Cause.Hold hold) {
-            sink.add(hold.customer(), hold.currency(), Figure.RELEASED, hold.amount());
+            add(hold, Figure.RELEASED, sink);
         } else {
-            findings.addTransaction(Finding.Kind.BALANCE, recorded, "ends a hold that does not exist");
+            report(view, Finding.Kind.BALANCE, "ends a hold that does not exist");
         }
+    }
+
+    private static void add(Cause.Hold hold, Figure figure, Figure.Sink sink) {
+        byte[] id = hold.customer().getBytes(UTF_8);
+        Slice customer = new Slice();
+        customer.set(id, 0, id.length);
+        sink.select(customer, hold.currency());
+        sink.add(figure, hold.amount());
+    }
+
+    private void report(StoreReader view, Finding.Kind kind, String detail) {
+        findings.addTransaction(kind, requireNonNull(recordAt(view, findings.shard(), position)), detail);
     }
 
     /** Compares the chain with the one stored after a position, and goes on from the stored one. */

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.shard.KeyResult;
@@ -68,15 +67,15 @@ final class KeyCheck {
     }
 
     /** Shown each of the shard's records, before any claim arrives. */
-    void observe(Recorded recorded) {
-        boolean needsKey = switch (recorded.cause()) {
+    void observe(long position, long time, Cause cause) {
+        boolean needsKey = switch (cause) {
             case Cause.Payment _,Cause.Transfer _,Cause.Legs _,Cause.Refund _,Cause.Hold _,Cause.Reversal _ -> true;
             case Cause.HoldEnd end -> !end.expired();
             case Cause.Opening _,Cause.Notification _,Cause.Reported _,Cause.Shortfall _,Cause.Repayment _,Cause.Seal _ ->
                 false;
         };
-        if (!needsKey || recorded.time() <= retainedAfter) return;
-        unclaimed.computeIfAbsent(recorded.position() >> PAGE_BITS, _ -> new BitSet()).set(bit(recorded.position()));
+        if (!needsKey || time <= retainedAfter) return;
+        unclaimed.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(bit(position));
         keyed++;
     }
 

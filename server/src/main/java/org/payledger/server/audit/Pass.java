@@ -3,10 +3,8 @@ package org.payledger.server.audit;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
-import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
@@ -32,7 +30,8 @@ final class Pass {
     private final Sweep sweep;
     private final JournalReader first;
     private final BitSet suspects = new BitSet(SlotMap.SLOTS);
-    private final Tallies tallies = new Tallies();
+    private final Tallies tallies = new Tallies(suspects::get);
+    private final StoredAccount stored;
     private @Nullable JournalReader second;
     private long seenPosition = -1;
     private boolean filesChecked;
@@ -42,15 +41,16 @@ final class Pass {
     private long accounts;
 
     /** The observer sees each transaction once. */
-    Pass(Findings findings, Rights rights, FileCheck files, Consumer<Recorded> observer) {
+    Pass(Findings findings, Rights rights, FileCheck files, JournalReader.Observer observer) {
         this.findings = findings;
         this.rights = rights;
         this.files = files;
+        stored = new StoredAccount(findings);
         Sequels sequels = new Sequels(findings);
         this.sweep = new Sweep(findings, sequels);
-        this.first = new JournalReader(findings, (view, recorded) -> {
-            sequels.checkRecord(view, recorded);
-            observer.accept(recorded);
+        this.first = new JournalReader(findings, (view, position, time, cause) -> {
+            sequels.checkRecord(view, position, cause);
+            observer.observe(view, position, time, cause);
         });
     }
 
@@ -88,12 +88,9 @@ final class Pass {
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
             limitSuspects();
-            second = new JournalReader(findings.fresh(), (_, _) -> {});
+            second = new JournalReader(findings.fresh(), JournalReader.Observer.NONE);
         }
-        Figure.Sink suspectsOnly = (account, currency, figure, amount) -> {
-            if (suspects.get(SlotMap.slotOf(account))) tallies.add(account, currency, figure, amount);
-        };
-        if (!read(second, view, suspectsOnly, deadlineNanos)) return false;
+        if (!read(second, view, tallies, deadlineNanos)) return false;
         name(view);
         return true;
     }
@@ -120,11 +117,9 @@ final class Pass {
                     return false;
                 }
             }
-            String account = RowKeys.accountOf(key);
-            AccountRow row = AccountRows.decode(AccountRows.ROW, account, value, findings);
-            if (row != null) {
-                sketch.subtract(slot[0], account, row);
-                rights.check(view, account, row, Exact.ZERO);
+            if (stored.name(key, 0, key.length).load(value, 0, value.length)) {
+                sketch.subtract(slot[0], stored);
+                rights.check(view, stored, Exact.ZERO);
             }
             accounts++;
             return true;

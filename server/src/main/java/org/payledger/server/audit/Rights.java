@@ -13,7 +13,6 @@ import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.Sums;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
@@ -25,6 +24,9 @@ import org.payledger.ledger.store.Table;
  */
 final class Rights {
     private static final int MAX_QUESTIONS = 256;
+
+    /** What is kept of a row that is not the home's, until the home has answered. */
+    private record Part(AccountKind kind, String currency, Counters counters) {}
 
     private final Site site;
     private final Findings findings;
@@ -40,21 +42,21 @@ final class Rights {
     }
 
     /** Asks other shards only if the part has received more than {@code receivedBefore}. */
-    void check(StoreReader view, String account, AccountRow row, Exact receivedBefore) {
-        Sums sums = row.sums();
-        Counters counters = row.counters();
-        long limit = row.role() instanceof AccountRow.AtHome home ? home.home().creditLimit() : 0;
-        Exact had = sums.credits().add(sums.released()).add(counters.received()).add(Exact.valueOf(limit));
-        Exact used = sums.debits().add(sums.reserved()).add(counters.given());
-        if (used.compareTo(had) > 0 && row.kind() != AccountKind.FUNDING && row.kind() != AccountKind.OWED) {
-            report(account, "is overdrawn by " + used.subtract(had));
+    void check(StoreReader view, StoredAccount row, Exact receivedBefore) {
+        Exact had = row.get(Figure.CREDITS).add(row.get(Figure.RELEASED)).add(row.received())
+                .add(Exact.valueOf(row.creditLimit));
+        Exact used = row.get(Figure.DEBITS).add(row.get(Figure.RESERVED)).add(row.given());
+        if (used.compareTo(had) > 0 && row.kind != AccountKind.FUNDING && row.kind != AccountKind.OWED) {
+            report(row.name(), "is overdrawn by " + used.subtract(had));
         }
-        boolean ask = thorough || counters.received().compareTo(receivedBefore) > 0;
-        if (row.role() instanceof AccountRow.AtHome home) {
+        boolean ask = thorough || row.received().compareTo(receivedBefore) > 0;
+        if (row.atHome) {
             // Reading the span of a busy merchant each second would cost more than the rest of its audit.
-            if (home.links() == 0 || ask) checkHome(view, account, home, counters, ask);
+            if (row.links == 0 || ask) checkHome(view, row, ask);
         } else if (ask) {
-            ask(gateway -> gateway.home(account), home -> checkPart(account, row, home.orElse(null)));
+            String account = row.name();
+            var part = new Part(row.kind, row.currency, row.counters());
+            ask(gateway -> gateway.home(account), home -> checkPart(account, part, home.orElse(null)));
         }
     }
 
@@ -66,11 +68,18 @@ final class Rights {
         if (cause != null) throw new Unchecked("another shard did not answer", cause);
     }
 
-    private void checkHome(StoreReader view, String account, AccountRow.AtHome home, Counters totals, boolean ask) {
-        AccountRow.Span span = home.links() == 0
-                ? null
-                : AccountRows.decode(AccountRows.SPAN, account, view.get(Table.SPANS, RowKeys.account(account)),
-                        findings);
+    private void checkHome(StoreReader view, StoredAccount home, boolean ask) {
+        boolean agrees = home.links == 0
+                ? home.given().signum() == 0 && home.received().signum() == 0
+                : checkLinks(view, home, ask);
+        if (!agrees) report(home.name(), "counts rights that its list of sub-accounts does not");
+    }
+
+    /** Returns whether the links add up to the home's counters. */
+    private boolean checkLinks(StoreReader view, StoredAccount home, boolean ask) {
+        String account = home.name();
+        AccountRow.Span span = AccountRows.decode(AccountRows.SPAN, account,
+                view.get(Table.SPANS, RowKeys.account(account)), findings);
         List<Link> links = span == null ? List.of() : span.links();
         Exact given = Exact.ZERO;
         Exact received = Exact.ZERO;
@@ -81,9 +90,7 @@ final class Rights {
                 ask(gateway -> gateway.part(link.shard(), account), part -> checkLink(account, link, part));
             }
         }
-        if (links.size() != home.links() || !given.equals(totals.given()) || !received.equals(totals.received())) {
-            report(account, "counts rights that its list of sub-accounts does not");
-        }
+        return links.size() == home.links && given.equals(home.given()) && received.equals(home.received());
     }
 
     private void checkLink(String account, Link link, Reply.Part part) {
@@ -96,7 +103,7 @@ final class Rights {
         }
     }
 
-    private void checkPart(String account, AccountRow row, @Nullable HomeView home) {
+    private void checkPart(String account, Part row, @Nullable HomeView home) {
         Counters counters = row.counters();
         if (home != null && home.shard() == findings.shard()) return;
         Link link = home == null

@@ -39,27 +39,23 @@ final class Sequels {
     }
 
     /** Checks that the rows show what a record did. */
-    void checkRecord(StoreReader view, Recorded recorded) {
-        long here = recorded.position();
-        switch (recorded.cause()) {
-            case Cause.Reversal reversal -> expect(view, recorded, reversal.reverses(), "reversed",
+    void checkRecord(StoreReader view, long here, Cause cause) {
+        switch (cause) {
+            case Cause.Reversal reversal -> expect(view, here, reversal.reverses(), "reversed",
                     sequel -> sequel instanceof Sequel.Reversed reversed && reversed.by().position() == here);
-            case Cause.HoldEnd end -> expect(view, recorded, end.hold(), "ended",
+            case Cause.HoldEnd end -> expect(view, here, end.hold(), "ended",
                     sequel -> sequel instanceof Sequel.Released released && released.expired() == end.expired());
-            case Cause.Refund refund -> expect(view, recorded, refund.payment(), "refunded", sequel -> sequel != null);
-            case Cause.Notification notification when isSampled(view) -> expect(view, recorded, notification.payment(),
+            case Cause.Refund refund -> expect(view, here, refund.payment(), "refunded", sequel -> sequel != null);
+            case Cause.Notification notification when isSampled(view) -> expect(view, here, notification.payment(),
                     "notified", sequel -> sequel != null);
-            case Cause.Reported reported when isSampled(view) -> expect(view, recorded, reported.payment(), "notified",
+            case Cause.Reported reported when isSampled(view) -> expect(view, here, reported.payment(), "notified",
                     sequel -> sequel != null);
             case Cause.Payment payment -> {
                 if (payment.hold() != null) {
-                    expect(view, recorded, payment.hold(), "captured",
+                    expect(view, here, payment.hold(), "captured",
                             sequel -> sequel instanceof Sequel.Captured by && by.payment().position() == here);
                 }
-                if (isSampled(view) && recorded.entries().size() > Cause.Payment.MERCHANT) {
-                    checkKind(view, recorded.entries().getFirst().account(), AccountKind.CUSTOMER);
-                    checkKind(view, recorded.entries().get(Cause.Payment.MERCHANT).account(), AccountKind.MERCHANT);
-                }
+                if (isSampled(view)) checkKinds(view, here);
             }
             default -> {
             }
@@ -82,13 +78,20 @@ final class Sequels {
         if (!borneOut) report(view, position, "has a stored state that the journal does not bear out");
     }
 
-    private void expect(StoreReader view, Recorded later, Cause.Earlier earlier, String deed,
+    private void expect(StoreReader view, long later, Cause.Earlier earlier, String deed,
             Predicate<@Nullable Sequel> expected) {
-        long position = later.position() - earlier.positions();
+        long position = later - earlier.positions();
         if (!expected.test(decode(view.get(Table.STATES, RowKeys.position(position))))) {
             report(view, position,
-                    "was " + deed + " at position " + later.position() + ", but its stored state does not show that");
+                    "was " + deed + " at position " + later + ", but its stored state does not show that");
         }
+    }
+
+    private void checkKinds(StoreReader view, long position) {
+        Recorded payment = recordOf(view, findings.shard(), position);
+        if (payment == null || payment.entries().size() <= Cause.Payment.MERCHANT) return;
+        checkKind(view, payment.entries().getFirst().account(), AccountKind.CUSTOMER);
+        checkKind(view, payment.entries().get(Cause.Payment.MERCHANT).account(), AccountKind.MERCHANT);
     }
 
     private void checkKind(StoreReader view, String account, AccountKind kind) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -42,10 +43,10 @@ public interface Site {
     CompletableFuture<FileCheck> checkFiles(int shard);
 
     /**
-     * The account rows that the local store has replaced since the last call and up to a view's last position, or only
-     * some of them. Each array holds keys and rows in turn, oldest first. A new account's row is empty.
+     * Appends the account rows that the local store has replaced since the last call and up to a view's last position,
+     * or only some of them: keys and rows in turn, oldest first. A new account's row is empty.
      */
-    List<byte[]> replacedRows(int shard, long position);
+    void takeReplacedRows(int shard, long position, Encoder into);
 
     /** Stops the local replica, so that it is repaired from its peers. */
     void halt(int shard, DamagedStore cause);

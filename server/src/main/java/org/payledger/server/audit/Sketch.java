@@ -1,9 +1,12 @@
 package org.payledger.server.audit;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.store.Slice;
 
 /**
  * Compares every account with the journal in fixed memory. Each figure of each account has a random weight. For each
@@ -11,14 +14,14 @@ import org.payledger.ledger.shard.AccountRow;
  * weights are new in each pass, so an alteration cannot be chosen to cancel out.
  */
 final class Sketch implements Figure.Sink {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final Figure[] FIGURES = Figure.values();
+
     private final long seed = new SecureRandom().nextLong();
     private final WideSums bySlot;
     private final int slots;
-    /** An entry adds to two figures, one after the other. */
-    private String lastAccount = "";
-    private String lastCurrency = "";
-    private long lastHash;
-    private int lastSlot;
+    private long selectedHash;
+    private int selectedSlot;
 
     /** @param slots all of the slot map's, or 1 for a single sum */
     Sketch(int slots) {
@@ -27,30 +30,29 @@ final class Sketch implements Figure.Sink {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality")
-    public void add(String account, String currency, Figure figure, long amount) {
-        if (account != lastAccount || currency != lastCurrency) {
-            lastAccount = account;
-            lastCurrency = currency;
-            lastHash = hash(account, currency);
-            lastSlot = slots == 1 ? 0 : SlotMap.slotOf(account);
-        }
-        bySlot.addProduct(lastSlot, weight(lastHash, figure), amount);
+    public void select(Slice account, String currency) {
+        selectedHash = hash(hash(account), currency);
+        selectedSlot = slots == 1 ? 0 : SlotMap.slotOf(account.bytes, account.offset, account.length);
+    }
+
+    @Override
+    public void add(Figure figure, long amount) {
+        bySlot.addProduct(selectedSlot, weight(selectedHash, figure), amount);
     }
 
     /** Adds a row as the journal before it would have. */
-    void add(int slot, String account, AccountRow row) {
-        add(slot, account, row, 1);
+    void add(int slot, StoredAccount row) {
+        add(slot, row, 1);
     }
 
-    void subtract(int slot, String account, AccountRow row) {
-        add(slot, account, row, -1);
+    void subtract(int slot, StoredAccount row) {
+        add(slot, row, -1);
     }
 
-    private void add(int slot, String account, AccountRow row, int sign) {
-        long hash = hash(account, row.currency());
-        for (Figure figure : Figure.ALL)
-            bySlot.addProduct(slot, sign * weight(hash, figure), figure.in(row));
+    private void add(int slot, StoredAccount row, int sign) {
+        long hash = hash(hash(row.id), row.currency);
+        for (Figure figure : FIGURES)
+            bySlot.addProduct(slot, sign * weight(hash, figure), row.get(figure));
     }
 
     boolean agrees(int slot) {
@@ -58,16 +60,21 @@ final class Sketch implements Figure.Sink {
     }
 
     /** Equal for two accounts only by rare chance. */
-    long hash(String account) {
-        return hash(account, "");
+    long hash(Slice account) {
+        long hash = seed;
+        int at = account.offset;
+        int end = at + account.length;
+        for (; at <= end - Long.BYTES; at += Long.BYTES)
+            hash = Hashes.mix(hash ^ (long) WORDS.get(account.bytes, at));
+        // The leading one shows how many bytes were left.
+        long rest = 1;
+        for (; at < end; at++)
+            rest = rest << Byte.SIZE | (account.bytes[at] & 0xFF);
+        return Hashes.mix(hash ^ rest);
     }
 
-    private long hash(String account, String currency) {
-        long hash = Hashes.mix(seed + currency.hashCode());
-        for (int i = 0; i < account.length(); i++) {
-            hash = Long.rotateLeft((hash ^ account.charAt(i)) * 0x9E3779B97F4A7C15L, 29);
-        }
-        return hash;
+    private static long hash(long account, String currency) {
+        return account + ((long) currency.hashCode() << Byte.SIZE);
     }
 
     /** Odd, so that no change to one figure can vanish. */

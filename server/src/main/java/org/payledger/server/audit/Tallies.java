@@ -1,11 +1,16 @@
 package org.payledger.server.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.store.Slice;
 
 /** The exact sums that a stretch of the journal adds to each account that it touches. */
 final class Tallies implements Figure.Sink {
@@ -24,20 +29,31 @@ final class Tallies implements Figure.Sink {
     }
 
     private final Map<String, Tally> byAccount = new LinkedHashMap<>();
-    /** An entry adds to two figures, one after the other. */
-    private @Nullable Tally last;
+    private final IntPredicate wanted;
+    private @Nullable Tally selected;
+
+    Tallies() {
+        this(_ -> true);
+    }
+
+    /** Tallies only the accounts of some slots. */
+    Tallies(IntPredicate wanted) {
+        this.wanted = wanted;
+    }
 
     @Override
-    public void add(String account, String currency, Figure figure, long amount) {
-        Tally tally = last != null && last.account.equals(account) ? last : byAccount.get(account);
-        if (tally == null) {
-            tally = new Tally(account, currency);
-            byAccount.put(account, tally);
-        } else if (!tally.currency.equals(currency)) {
-            tally.currency = SEVERAL;
-        }
-        tally.sums.addProduct(figure.ordinal(), amount, 1);
-        last = tally;
+    public void select(Slice account, String currency) {
+        selected = null;
+        if (!wanted.test(SlotMap.slotOf(account.bytes, account.offset, account.length))) return;
+        Tally tally = byAccount.computeIfAbsent(new String(account.bytes, account.offset, account.length, UTF_8),
+                id -> new Tally(id, currency));
+        if (!tally.currency.equals(currency)) tally.currency = SEVERAL;
+        selected = tally;
+    }
+
+    @Override
+    public void add(Figure figure, long amount) {
+        if (selected != null) selected.sums.addProduct(figure.ordinal(), amount, 1);
     }
 
     Collection<Tally> all() {
@@ -46,7 +62,6 @@ final class Tallies implements Figure.Sink {
 
     @Nullable
     Tally remove(String account) {
-        last = null;
         return byAccount.remove(account);
     }
 

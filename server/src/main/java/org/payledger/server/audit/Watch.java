@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.storage.StoreView;
 
 /**
@@ -36,6 +37,8 @@ final class Watch implements AutoCloseable {
     private final PeerWatch rows;
 
     // Only on the audit's thread.
+    private final Encoder replaced = new Encoder(1 << 10);
+    private final RewrittenAccounts rewritten = new RewrittenAccounts();
     private @Nullable JournalReader tail;
     private @Nullable Interval interval;
     private @Nullable Pass scrub;
@@ -88,25 +91,24 @@ final class Watch implements AutoCloseable {
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
         if (interval != null && fresh > MAX_TALLIED_RECORDS) close();
         boolean leads = site.leads(findings.shard());
-        List<byte[]> replaced = leads ? site.replacedRows(findings.shard(), view.lastPosition()) : List.of();
+        replaced.truncate(0);
+        if (leads) site.takeReplacedRows(findings.shard(), view.lastPosition(), replaced);
         if (leads || interval != null) {
             tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.sink());
         } else {
             tail.skim(view);
         }
         if (broken.isEmpty()) broken = tail.broken();
-        int accounts = 0;
         if (interval != null) {
-            replaced.forEach(interval::note);
+            interval.note(replaced);
             if (leads && takenNanos - interval.startNanos() < INTERVAL.toNanos()
                     && interval.accounts() < MAX_TALLIED_ACCOUNTS) {
                 return fresh;
             }
             interval.check(view, rights);
-            accounts = interval.accounts();
             interval.close();
         }
-        interval = leads ? new Interval(view, takenNanos, accounts, findings) : null;
+        interval = leads ? new Interval(view, takenNanos, rewritten, findings) : null;
         auditedNanos = takenNanos;
         return fresh;
     }
@@ -116,7 +118,7 @@ final class Watch implements AutoCloseable {
         long now = System.nanoTime();
         if (scrub == null) {
             if (now - scrubDueNanos < 0) return false;
-            scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(), _ -> {});
+            scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(), JournalReader.Observer.NONE);
             scrubMark = findings.mark();
             scrubDueNanos = now + SCRUB_PERIOD.toNanos();
         }

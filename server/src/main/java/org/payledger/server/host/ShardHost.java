@@ -134,11 +134,6 @@ public final class ShardHost {
         return result;
     }
 
-    /** See {@link Shard#takeReplacedRows}. */
-    public CompletableFuture<List<byte[]>> takeReplacedRows(long position) {
-        return locally((shard, _) -> shard.takeReplacedRows(position));
-    }
-
     public StoreUsage usage() {
         return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0));
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
@@ -79,9 +80,9 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
     }
 
     @Override
-    public List<byte[]> replacedRows(int shard, long position) {
+    public void takeReplacedRows(int shard, long position, Encoder into) {
         ShardHost host = hosts.get(shard);
-        return host == null ? List.of() : host.takeReplacedRows(position).join();
+        if (host != null) host.locally((ledger, _) -> ledger.takeReplacedRows(position, into)).join();
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.Ids;
@@ -101,9 +102,9 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-        public List<byte[]> replacedRows(int shard, long position) {
+        public void takeReplacedRows(int shard, long position, Encoder into) {
             synchronized (ledger) {
-                return ledger.replica(shard, number).takeReplacedRows(position);
+                ledger.replica(shard, number).takeReplacedRows(position, into);
             }
         }
 

@@ -1,6 +1,6 @@
 package org.payledger.storage.lsm;
 
-import java.util.Arrays;
+import org.payledger.ledger.store.Slice;
 
 /**
  * The journal's tree holds one row for each {@value #RECORDS} records, keyed by the page's number. Its value is the
@@ -51,7 +51,7 @@ final class JournalPage {
             number = -1;
         }
 
-        byte[] record(long position) {
+        void record(long position, Slice record) {
             int index = indexOf(position);
             if (index < nextIndex) rewind();
             int at = nextLength;
@@ -66,7 +66,7 @@ final class JournalPage {
             nextIndex = index + 1;
             nextLength = at;
             nextRecord = start + length;
-            return Arrays.copyOfRange(page.value, start, start + length);
+            record.set(page.value, start, length);
         }
 
         private void rewind() {

@@ -3,6 +3,7 @@ package org.payledger.storage.lsm;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.payledger.ledger.store.Slice;
 
 /** The records after the journal's last full {@linkplain JournalPage page}, end to end. */
 final class JournalTail {
@@ -26,7 +27,11 @@ final class JournalTail {
         starts[++count] = at + length;
     }
 
-    byte[] record(int index) {
+    void record(int index, Slice record) {
+        record.set(bytes, starts[index], starts[index + 1] - starts[index]);
+    }
+
+    private byte[] record(int index) {
         return Arrays.copyOfRange(bytes, starts[index], starts[index + 1]);
     }
 

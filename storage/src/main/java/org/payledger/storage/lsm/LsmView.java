@@ -1,6 +1,7 @@
 package org.payledger.storage.lsm;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
@@ -15,6 +16,7 @@ final class LsmView implements StoreView {
     long lastPosition;
     private final Path home;
     private final JournalPage.Reader page = new JournalPage.Reader();
+    private final Slice found = new Slice();
     private boolean closed;
 
     LsmView(Path home, TreeReader[] trees, JournalTail journalTail, long lastPosition) {
@@ -71,19 +73,28 @@ final class LsmView implements StoreView {
 
     @Override
     public byte[] read(long position) {
+        read(position, found);
+        return Arrays.copyOfRange(found.bytes, found.offset, found.offset + found.length);
+    }
+
+    @Override
+    public void read(long position, Slice record) {
         requireOpen();
         if (position < 1 || position > lastPosition) {
             throw new IllegalArgumentException("no position " + position + " in a journal of " + lastPosition);
         }
         int index = JournalPage.indexOf(position);
-        if (position > lastPosition - lastPosition % JournalPage.RECORDS) return journalTail.record(index);
+        if (position > lastPosition - lastPosition % JournalPage.RECORDS) {
+            journalTail.record(index, record);
+            return;
+        }
         if (!page.holds(position)) {
             page.close();
             Row row = trees[Shape.JOURNAL].find(JournalPage.key(position), Long.BYTES);
             if (row == null) throw new DamagedStore(home, "journal position " + position + " is missing");
             page.open(position, row);
         }
-        return page.record(position);
+        page.record(position, record);
     }
 
     /** Puts a later reader of a tree in place of the present one. */
