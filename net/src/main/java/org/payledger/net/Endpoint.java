@@ -26,8 +26,34 @@ final class Endpoint {
     /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
     private static final int ASSURED_BYTES = 64 << 10;
 
-    /** @param link the link that leads straight to the node that was called, if the request left by it */
-    private record Call(CompletableFuture<byte[]> reply, Loop.Timer timeout, @Nullable Link link) {}
+    /** A request that awaits its answer. Its id changes if it is sent again, so only the latest copy is heard. */
+    private final class Call {
+        final CompletableFuture<byte[]> reply;
+        final Loop.Timer timeout;
+        /** The link that leads straight to the node that was called, if the request left by it. */
+        final @Nullable Link link;
+        Message request;
+
+        Call(Message request, @Nullable Link link, long timeoutMillis, CompletableFuture<byte[]> reply) {
+            this.request = request;
+            this.link = link != null && link.node() == request.to() ? link : null;
+            this.reply = reply;
+            timeout = loop.schedule(MILLISECONDS.toNanos(timeoutMillis), this::expire);
+        }
+
+        void await() {
+            calls.put(request.id(), this);
+            if (request.routed() && request.service() != Service.INQUIRY.ordinal()) {
+                inquiries.sent(request.id(), request.to());
+            }
+        }
+
+        private void expire() {
+            end(request.id());
+            reply.completeExceptionally(
+                    new CallFailed(Reason.TIMED_OUT, "node " + request.to() + " did not answer in time"));
+        }
+    }
 
     private final Mesh mesh;
     private final int index;
@@ -58,33 +84,35 @@ final class Endpoint {
     }
 
     void send(int node, Service service, byte[] payload) {
-        var message = new Message(Kind.ONE_WAY, service.ordinal(), Message.DIRECT, Message.NO_HOPS, self(), node, 0,
+        var message = new Message(Kind.ONE_WAY, service.ordinal(), false, Message.NO_HOPS, self(), node, 0,
                 payload);
         dispatch(message, linkFor(message, false));
     }
 
-    /** @param way see {@link Message#way} */
-    void call(int node, Service service, int way, boolean bulk, byte[] request, long timeoutMillis,
+    void call(int node, Service service, Lane lane, byte[] request, long timeoutMillis,
             CompletableFuture<byte[]> reply) {
-        lastId += 1 << LOOP_BITS;
-        long id = lastId;
-        boolean large = bulk || request.length > BULK_BYTES;
-        var message = new Message(Kind.REQUEST, service.ordinal(), large || node == self() ? Message.DIRECT : way,
-                Message.NO_HOPS, self(), node, id, request);
+        boolean large = lane == Lane.BULK || request.length > BULK_BYTES;
+        var message = new Message(Kind.REQUEST, service.ordinal(), lane == Lane.ROUTED && !large && node != self(),
+                Message.NO_HOPS, self(), node, nextId(), request);
         Link link = linkFor(message, large);
         CallFailed failure = calls.size() < MAX_CALLS
                 ? dispatch(message, link)
                 : new CallFailed(Reason.QUEUE_FULL, "too many calls are waiting");
-        if (failure != null) {
+        if (failure == null) {
+            new Call(message, link, timeoutMillis, reply).await();
+        } else {
             loop.execute(() -> reply.completeExceptionally(failure));
-            return;
         }
-        Loop.Timer timeout = loop.schedule(MILLISECONDS.toNanos(timeoutMillis), () -> {
-            end(id);
-            reply.completeExceptionally(new CallFailed(Reason.TIMED_OUT, "node " + node + " did not answer in time"));
-        });
-        calls.put(id, new Call(reply, timeout, link != null && link.node() == node ? link : null));
-        if (message.isRoutedRequest() && service != Service.INQUIRY) inquiries.sent(message);
+    }
+
+    /** Sends a routed call that its callee has declared lost, unless it has ended meanwhile. */
+    void sendAgain(long id) {
+        Call call = calls.remove(id);
+        if (call == null) return;
+        inquiries.ended(id);
+        call.request = call.request.withId(nextId());
+        call.await();
+        route(call.request);
     }
 
     void accept(boolean bulk, Connection connection) {
@@ -104,8 +132,7 @@ final class Endpoint {
             caller.loop.enter(() -> caller.answered(message));
         } else if (message.kind() == Kind.ONE_WAY) {
             mesh.services().deliver(message);
-        } else {
-            if (message.isRoutedRequest()) mesh.unanswered().add(message.id());
+        } else if (!message.routed() || mesh.routedRequests().arrived(message.id())) {
             mesh.services().handle(message, new Answerer(message, bulk));
         }
     }
@@ -149,10 +176,10 @@ final class Endpoint {
     }
 
     void failCalls(Link link, CallFailed why) {
-        for (long id : calls.entrySet().stream().filter(call -> link.equals(call.getValue().link()))
+        for (long id : calls.entrySet().stream().filter(call -> link.equals(call.getValue().link))
                 .map(Map.Entry::getKey).toList()) {
             Call call = end(id);
-            if (call != null) loop.execute(() -> call.reply().completeExceptionally(why));
+            if (call != null) loop.execute(() -> call.reply.completeExceptionally(why));
         }
     }
 
@@ -164,6 +191,11 @@ final class Endpoint {
         Message bounce = request.answer(Kind.UNDELIVERABLE, self(),
                 ("node " + self() + " cannot reach node " + request.to()).getBytes(UTF_8));
         received(bounce, false);
+    }
+
+    private long nextId() {
+        lastId += 1 << LOOP_BITS;
+        return lastId;
     }
 
     private void tick() {
@@ -178,7 +210,7 @@ final class Endpoint {
     private @Nullable Call end(long id) {
         inquiries.ended(id);
         Call call = calls.remove(id);
-        if (call != null) call.timeout().cancel();
+        if (call != null) call.timeout.cancel();
         return call;
     }
 
@@ -186,9 +218,9 @@ final class Endpoint {
         Call call = end(answer.id());
         if (call == null) return;
         if (answer.kind() == Kind.REPLY) {
-            call.reply().complete(answer.payload());
+            call.reply.complete(answer.payload());
         } else {
-            call.reply().completeExceptionally(new CallFailed(
+            call.reply.completeExceptionally(new CallFailed(
                     answer.kind() == Kind.REFUSAL ? Reason.REFUSED : Reason.UNREACHABLE,
                     new String(answer.payload(), UTF_8)));
         }
@@ -198,7 +230,7 @@ final class Endpoint {
     private @Nullable Link linkFor(Message message, boolean bulk) {
         if (message.to() == self()) return null;
         if (message.isAnswer()) return link(message.stepBack(), bulk);
-        boolean direct = bulk || message.way() == Message.DIRECT;
+        boolean direct = bulk || !message.routed();
         return link(direct ? message.to() : mesh.grid().nextHop(self(), message, this::isWell), bulk);
     }
 
@@ -243,7 +275,7 @@ final class Endpoint {
             boolean large = bulk || payload.length > BULK_BYTES;
             Message answer = (large ? request.straight() : request).answer(kind, self(), payload);
             loop.enter(() -> {
-                mesh.unanswered().remove(request.id());
+                if (request.routed()) mesh.routedRequests().answered(request.id());
                 dispatch(answer, linkFor(answer, large));
             });
         }

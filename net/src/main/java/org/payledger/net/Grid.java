@@ -14,7 +14,7 @@ public final class Grid {
     /** Sends everything directly. */
     public static final Grid NONE = new Grid(List.of(), 1);
 
-    static final int MOST_DIMENSIONS = 3;
+    private static final int MOST_DIMENSIONS = 3;
     /** A hop waits for a turn, which lengthens with the neighbours. The wire adds as much as this many more. */
     private static final int HOP_IN_NEIGHBOURS = 10;
     private static final int NOWHERE = -1;
@@ -58,8 +58,7 @@ public final class Grid {
         // Nodes whose maps differ could pass a message round for ever.
         if (from == NOWHERE || to == NOWHERE || hops > 2 * sides.length) return message.to();
         int blocked = NOWHERE;
-        for (int turn = 0; turn < sides.length; turn++) {
-            int dimension = Math.floorMod(message.way() - 1 - turn, sides.length);
+        for (int dimension = sides.length - 1; dimension >= 0; dimension--) {
             int next = moved(from, dimension, coordinate(to, dimension));
             if (next == from || next >= nodeAt.length) continue;
             if (well.test(nodeAt[next])) return nodeAt[next];

@@ -2,33 +2,31 @@ package org.payledger.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import org.payledger.runtime.Loop;
 
 /**
- * Mends one loop's routed calls when a node on their way fails with them. The callee of an overdue call is asked, by
- * another path, whether it is working on it. Only a call that it does not have is sent again, so a node that is merely
- * slow gets no extra work.
+ * Mends one loop's routed calls when a node on their way fails with them. The callee of an overdue call is asked
+ * whether it is working on it, and only a call that it does not have is sent again. The question takes the call's own
+ * path while that is open, so it cannot overtake a call or an answer that is merely slow.
  */
 final class Inquiries {
-    private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(200);
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-    private static final long TIMEOUT_MILLIS = 1_000;
+    private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(250);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+    private static final long TIMEOUT_MILLIS = 3_000;
 
-    private record Sent(Message request, long nanos) {}
+    private record Sent(int node, long nanos) {}
 
     private final Endpoint endpoint;
     private final Loop loop;
     /** By id, the longest unheard of first. */
     private final SequencedMap<Long, Sent> awaited = new LinkedHashMap<>();
+    private final Map<Integer, Long> askedNanos = new LinkedHashMap<>();
     private boolean ticking;
 
     Inquiries(Endpoint endpoint, Loop loop) {
@@ -36,13 +34,8 @@ final class Inquiries {
         this.loop = loop;
     }
 
-    /** Answers an inquiry with those of its ids that this node is not working on. */
-    static byte[] answer(byte[] inquiry, LongPredicate working) {
-        return pack(unpack(inquiry).stream().filter(id -> !working.test(id)).toList());
-    }
-
-    void sent(Message request) {
-        awaited.putLast(request.id(), new Sent(request, loop.nanoTime()));
+    void sent(long id, int node) {
+        awaited.put(id, new Sent(node, loop.nanoTime()));
         if (!ticking) loop.schedule(TICK_NANOS, this::tick);
         ticking = true;
     }
@@ -51,13 +44,18 @@ final class Inquiries {
         awaited.remove(id);
     }
 
+    /** Asks each callee at most once in the time that makes a call overdue, about all that are then half overdue. */
     private void tick() {
-        Map<Integer, List<Long>> overdue = new LinkedHashMap<>();
         long now = loop.nanoTime();
-        while (!awaited.isEmpty() && now - awaited.firstEntry().getValue().nanos() >= OVERDUE_NANOS) {
-            Message request = awaited.firstEntry().getValue().request();
-            overdue.computeIfAbsent(request.to(), _ -> new ArrayList<>()).add(request.id());
-            sent(request);
+        askedNanos.values().removeIf(asked -> now - asked >= OVERDUE_NANOS);
+        Map<Integer, List<Long>> overdue = new LinkedHashMap<>();
+        for (var call : awaited.entrySet()) {
+            int node = call.getValue().node();
+            long age = now - call.getValue().nanos();
+            if (age < OVERDUE_NANOS / 2) break;
+            if (age >= OVERDUE_NANOS && askedNanos.putIfAbsent(node, now) == null) overdue.put(node, new ArrayList<>());
+            List<Long> ids = overdue.get(node);
+            if (ids != null) ids.add(call.getKey());
         }
         overdue.forEach(this::inquire);
         ticking = !awaited.isEmpty();
@@ -65,29 +63,8 @@ final class Inquiries {
     }
 
     private void inquire(int node, List<Long> ids) {
-        int way = loop.random().nextInt(1, Grid.MOST_DIMENSIONS);
         var answer = new CompletableFuture<byte[]>();
-        endpoint.call(node, Service.INQUIRY, way, false, pack(ids), TIMEOUT_MILLIS, answer);
-        answer.thenAccept(lost -> {
-            for (long id : unpack(lost)) {
-                Sent sent = awaited.get(id);
-                if (sent == null) continue;
-                sent(sent.request());
-                endpoint.route(sent.request().by(way));
-            }
-        });
-    }
-
-    private static byte[] pack(List<Long> ids) {
-        ByteBuffer bytes = ByteBuffer.allocate(ids.size() * Long.BYTES);
-        ids.forEach(bytes::putLong);
-        return bytes.array();
-    }
-
-    private static List<Long> unpack(byte[] bytes) {
-        List<Long> ids = new ArrayList<>();
-        for (LongBuffer longs = ByteBuffer.wrap(bytes).asLongBuffer(); longs.hasRemaining();)
-            ids.add(longs.get());
-        return ids;
+        endpoint.call(node, Service.INQUIRY, Lane.ROUTED, RoutedRequests.pack(ids), TIMEOUT_MILLIS, answer);
+        answer.thenAccept(lost -> RoutedRequests.unpack(lost).forEach(endpoint::sendAgain));
     }
 }

@@ -2,7 +2,6 @@ package org.payledger.net;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -21,7 +20,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
     private final Services services = new Services();
     private final Map<Integer, Long> processes = new ConcurrentHashMap<>();
     private final Complaints complaints = new Complaints();
-    private final Set<Long> unanswered = ConcurrentHashMap.newKeySet();
+    private final RoutedRequests routedRequests = new RoutedRequests();
 
     /** @param process the random number by which peers know this process */
     public Mesh(int self, long process, Loops loops, Sockets sockets, Supplier<Grid> grid) {
@@ -30,7 +29,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
         this.grid = grid;
         endpoints = IntStream.range(0, loops.all().size())
                 .mapToObj(index -> new Endpoint(this, index, loops.all().get(index), process)).toList();
-        serve(Service.INQUIRY, (_, ids, responder) -> responder.reply(Inquiries.answer(ids, unanswered::contains)));
+        serve(Service.INQUIRY, (_, ids, responder) -> responder.reply(routedRequests.declareLost(ids)));
     }
 
     @Override
@@ -57,9 +56,7 @@ public final class Mesh implements Network, Sockets.Acceptor {
                     new CallFailed(CallFailed.Reason.REFUSED,
                             "a request of " + request.length + " bytes is too large")));
         } else {
-            int way = lane == Lane.ROUTED ? 0 : Message.DIRECT;
-            endpoint.loop().enter(
-                    () -> endpoint.call(node, service, way, lane == Lane.BULK, request, timeoutMillis, reply));
+            endpoint.loop().enter(() -> endpoint.call(node, service, lane, request, timeoutMillis, reply));
         }
         return reply;
     }
@@ -100,9 +97,8 @@ public final class Mesh implements Network, Sockets.Acceptor {
         return services;
     }
 
-    /** The ids of the routed calls that this node has yet to answer. */
-    Set<Long> unanswered() {
-        return unanswered;
+    RoutedRequests routedRequests() {
+        return routedRequests;
     }
 
     /** For each node, the process that was last found at its address. */

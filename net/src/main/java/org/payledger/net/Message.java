@@ -7,15 +7,15 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit on the wire: the payload's length (4 bytes), kind (1), service (1), way (1), hops (1), sender (4), receiver
+ * The unit on the wire: the payload's length (4 bytes), kind (1), service (1), routed (1), hops (1), sender (4), receiver
  * (4), call id (8), the body's CRC-32C (4), the CRC-32C of those 28 bytes (4), then the body: a node for each hop
  * (4), and the payload. The header has its own checksum so that a damaged length is never waited for.
  *
- * @param way which of the grid's paths it takes, or {@link #DIRECT}
+ * @param routed whether it goes through the grid
  * @param via the nodes that have passed a request on, or that have yet to pass its answer back
  * @param id pairs a reply with its request; its low bits name the caller's loop
  */
-public record Message(Kind kind, int service, int way, int[] via, int from, int to, long id, byte[] payload) {
+public record Message(Kind kind, int service, boolean routed, int[] via, int from, int to, long id, byte[] payload) {
     /** The wire carries the ordinal. A node ignores a kind that it does not know. */
     public enum Kind {
         ONE_WAY, REQUEST, REPLY,
@@ -27,7 +27,6 @@ public record Message(Kind kind, int service, int way, int[] via, int from, int 
         GOODBYE, UNKNOWN
     }
 
-    static final int DIRECT = -1;
     static final int HEADER_BYTES = 32;
     static final int[] NO_HOPS = {};
     static final Message PING = onLink(Kind.PING, new byte[0]);
@@ -40,7 +39,7 @@ public record Message(Kind kind, int service, int way, int[] via, int from, int 
 
     /** A message for whoever is at the other end of a connection. */
     static Message onLink(Kind kind, byte[] payload) {
-        return new Message(kind, 0, DIRECT, NO_HOPS, 0, 0, 0, payload);
+        return new Message(kind, 0, false, NO_HOPS, 0, 0, 0, payload);
     }
 
     boolean isAnswer() {
@@ -48,21 +47,21 @@ public record Message(Kind kind, int service, int way, int[] via, int from, int 
     }
 
     Message answer(Kind how, int answerer, byte[] answer) {
-        return new Message(how, service, way, via, answerer, from, id, answer);
+        return new Message(how, service, routed, via, answerer, from, id, answer);
     }
 
     Message passedOnBy(int node) {
         int[] next = Arrays.copyOf(via, via.length + (isAnswer() ? -1 : 1));
         if (!isAnswer()) next[via.length] = node;
-        return new Message(kind, service, way, next, from, to, id, payload);
+        return new Message(kind, service, routed, next, from, to, id, payload);
     }
 
-    Message by(int otherWay) {
-        return new Message(kind, service, otherWay, via, from, to, id, payload);
+    Message withId(long otherId) {
+        return new Message(kind, service, routed, via, from, to, otherId, payload);
     }
 
     boolean isRoutedRequest() {
-        return kind == Kind.REQUEST && way != DIRECT;
+        return kind == Kind.REQUEST && routed;
     }
 
     /** An answer retraces its request's steps, which were open a moment ago. */
@@ -72,7 +71,7 @@ public record Message(Kind kind, int service, int way, int[] via, int from, int 
 
     /** The request as if it had come directly, so that its answer goes directly. */
     Message straight() {
-        return new Message(kind, service, DIRECT, NO_HOPS, from, to, id, payload);
+        return new Message(kind, service, false, NO_HOPS, from, to, id, payload);
     }
 
     public int size() {
@@ -81,7 +80,8 @@ public record Message(Kind kind, int service, int way, int[] via, int from, int 
 
     void writeTo(ByteBuf out) {
         int start = out.writerIndex();
-        out.writeInt(payload.length).writeByte(kind.ordinal()).writeByte(service).writeByte(way).writeByte(via.length)
+        out.writeInt(payload.length).writeByte(kind.ordinal()).writeByte(service).writeBoolean(routed)
+                .writeByte(via.length)
                 .writeInt(from).writeInt(to).writeLong(id).writeZero(2 * Integer.BYTES);
         for (int node : via)
             out.writeInt(node);
@@ -109,7 +109,7 @@ public record Message(Kind kind, int service, int way, int[] via, int from, int 
         }
         in.skipBytes(Integer.BYTES);
         var message = new Message(KINDS[Math.min(in.readUnsignedByte(), Kind.UNKNOWN.ordinal())],
-                in.readUnsignedByte(), in.readByte(), new int[in.readUnsignedByte()], in.readInt(), in.readInt(),
+                in.readUnsignedByte(), in.readBoolean(), new int[in.readUnsignedByte()], in.readInt(), in.readInt(),
                 in.readLong(), new byte[length]);
         in.skipBytes(2 * Integer.BYTES);
         for (int hop = 0; hop < hops; hop++)

@@ -48,20 +48,11 @@ public interface Network {
     CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeoutMillis);
 
     /** Sets the receiver of a service's one-way messages. Until then they are dropped. */
-    default void receive(Service service, Receiver receiver) {
-        serve(service, (fromNode, message, responder) -> {
-            responder.reply(new byte[0]);
-            receiver.receive(fromNode, message);
-        });
-    }
+    void receive(Service service, Receiver receiver);
 
     /** Sends a message that has no reply. It may be lost, repeated or overtaken. */
-    default void send(int node, Service service, byte[] message) {
-        call(node, service, Lane.CONTROL, message, 1_000);
-    }
+    void send(int node, Service service, byte[] message);
 
     /** Whether the calling loop's latest attempt to connect to a node failed, as it does moments after a kill. */
-    default boolean isDown(int node) {
-        return false;
-    }
+    boolean isDown(int node);
 }

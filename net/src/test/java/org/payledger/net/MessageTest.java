@@ -10,7 +10,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
-    private static final Message SAMPLE = new Message(Message.Kind.REPLY, 2, 1, new int[]{8, 9}, 4, 5, 1L << 40,
+    private static final Message SAMPLE = new Message(Message.Kind.REPLY, 2, true, new int[]{8, 9}, 4, 5, 1L << 40,
             new byte[]{1, 2, 3, 4, 5});
 
     @Test

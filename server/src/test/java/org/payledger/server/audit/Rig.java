@@ -132,6 +132,21 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
+        public void receive(Service service, Receiver receiver) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void send(int node, Service service, byte[] message) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean isDown(int node) {
+            return false;
+        }
+
+        @Override
         public int self() {
             return number;
         }

@@ -85,6 +85,26 @@ final class RoutingTest {
     }
 
     @Test
+    void aSlowNetworkCausesNoCopies() {
+        assertThat(await(send(50, 0), ofSeconds(1))).containsExactly(0);
+        simulation.network().setDelay(ofMillis(40));
+        for (int i = 0; i < 20; i++)
+            await(send(50, 0), ofSeconds(3));
+        assertThat(submitted).isEqualTo(21);
+    }
+
+    @Test
+    void aFrameThatAPausedNodeHeldBackIsNotAppliedAfterItsCopy() {
+        assertThat(await(send(50, 0), ofSeconds(1))).containsExactly(0);
+        processes.get(2).pause();
+        assertThat(await(send(50, 0), ofSeconds(1))).containsExactly(0);
+        assertThat(simulation.scheduler().nowNanos()).as("node 2 is on the way").isGreaterThan(ofMillis(250).toNanos());
+        processes.get(2).resume();
+        simulation.scheduler().runFor(ofSeconds(1));
+        assertThat(submitted).isEqualTo(2);
+    }
+
+    @Test
     void aLeadersOverloadReachesTheSender() {
         overloaded = true;
         assertThatThrownBy(() -> await(send(50, 0), ofMillis(100))).isInstanceOfSatisfying(Unavailable.class,
