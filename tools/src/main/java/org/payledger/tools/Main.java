@@ -59,14 +59,9 @@ public final class Main {
             System.err.println("payledger: argument " + (i + 1) + " could not be read as UTF-8, so nothing was done");
             System.exit(CommandLine.ExitCode.USAGE);
         }
-        System.exit(run(args));
-    }
-
-    /** Runs one command, and returns its exit status. */
-    public static int run(String... args) {
         // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
-        return commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
-                .execute(args);
+        System.exit(commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .execute(args));
     }
 
     /** The command with all its subcommands, ready to execute. */

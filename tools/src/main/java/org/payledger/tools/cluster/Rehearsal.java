@@ -9,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,7 +117,19 @@ final class Rehearsal implements WarmUp {
         }
         for (Future<Boolean> start : threads.invokeAll(starts))
             start.get();
-        return RehearsalLoad.start(stage.root());
+        return startLoad(stage.root());
+    }
+
+    private static Process startLoad(Path cluster) throws IOException {
+        var builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1", "-Xmx96m", "-Xmn32m", "-XX:-UsePerfData",
+                "org.payledger.tools.bench.RehearsalLoad",
+                cluster.toString());
+        // The environment may name a real cluster, which must never get this load.
+        builder.environment().keySet().removeIf(name -> name.startsWith("PAYLEDGER_") || name.endsWith("_OPTIONS"));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.redirectErrorStream(true).redirectOutput(cluster.resolve("load.log").toFile()).start();
     }
 
     private static List<Site> freeSites() throws IOException {

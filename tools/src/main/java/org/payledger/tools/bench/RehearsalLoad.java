@@ -1,14 +1,13 @@
-package org.payledger.tools.cluster;
+package org.payledger.tools.bench;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.payledger.tools.Main;
+import picocli.CommandLine;
 
 /**
- * The clients of a {@link Rehearsal}. They have a process of their own, or the node's compilers would spend their time
+ * The clients of a node's rehearsal. They have a process of their own, or the node's compilers would spend their time
  * on the clients' code, and shape the libraries that both use to fit it. It ends when its standard input does.
  */
 public final class RehearsalLoad {
@@ -20,20 +19,9 @@ public final class RehearsalLoad {
 
     private RehearsalLoad() {}
 
-    static Process start(Path cluster) throws IOException {
-        var builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1", "-Xmx96m", "-Xmn32m", "-XX:-UsePerfData", RehearsalLoad.class.getName(),
-                cluster.toString());
-        // The environment may name a real cluster, which must never get this load.
-        builder.environment().keySet().removeIf(name -> name.startsWith("PAYLEDGER_") || name.endsWith("_OPTIONS"));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        return builder.redirectErrorStream(true).redirectOutput(cluster.resolve("load.log").toFile()).start();
-    }
-
     public static void main(String[] args) throws IOException {
         for (String load : LOADS) {
-            String[] command = Stream.concat(Stream.of("bench", "--dir", args[0]),
+            String[] command = Stream.concat(Stream.of("--dir", args[0]),
                     Stream.of((COMMON + " " + load).split(" ", -1))).toArray(String[]::new);
             Thread.ofPlatform().start(() -> repeat(command));
         }
@@ -44,7 +32,7 @@ public final class RehearsalLoad {
     private static void repeat(String[] command) {
         int status = 0;
         while (status == 0)
-            status = Main.run(command);
+            status = new CommandLine(new BenchCommand()).setExpandAtFiles(false).execute(command);
         Runtime.getRuntime().halt(status);
     }
 }
