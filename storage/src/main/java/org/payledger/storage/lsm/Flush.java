@@ -31,7 +31,10 @@ final class Flush implements Job {
         }
         if (draft.copy(rows, tree.shape.rowsPerStep(), oldest)) return 0;
         Run run = draft.finish(newestMicros);
-        Memtable cache = tree.shape.cachesFlushed() ? nextCache() : null;
+        // Only jobs of this lane drop a cache, so the old one stays alive meanwhile.
+        Memtable cache = tree.shape.cachesFlushed()
+                ? RowCache.after(memtable, tree.shape, tree.peek(), storage.chunks, storage.maxCacheBytes(tree.shape))
+                : null;
         tree.flushed(run, cache);
         if (run != null) run.release();
         if (cache != null) cache.release();
@@ -44,14 +47,6 @@ final class Flush implements Job {
         return tree.shape.use() == Shape.Use.LOG && memtable.keys() == Segment.PAGES
                 ? new Segment(Segment.pageOf(memtable.mark().prefixes()[0]), Segment.PAGES)
                 : null;
-    }
-
-    /** Only flushes and expiry drop a cache, and they come one at a time, so the old one is still alive. */
-    private Memtable nextCache() {
-        Layers before = tree.peek();
-        long tableRows = before.infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
-        Memtable old = tree.shape.use() == Shape.Use.REWRITTEN ? before.cache : null;
-        return RowCache.after(memtable, old, tableRows, storage.chunks, storage.maxActiveBytes());
     }
 
     @Override

@@ -54,6 +54,10 @@ final class Forest {
             readers[i] = TreeReader.following(active[i], trees[i], blocks::find);
         }
         reader = new LsmView(home, readers, new JournalTail(manifest.journalTail()), manifest.lastPosition());
+        for (Tree tree : trees) {
+            long maxBytes = storage.maxCacheBytes(tree.shape);
+            if (Preload.isWorthwhile(tree, maxBytes)) upkeep.ordered.add(new Preload(tree, storage.chunks, maxBytes));
+        }
     }
 
     void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {

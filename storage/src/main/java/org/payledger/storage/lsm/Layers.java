@@ -29,6 +29,11 @@ final class Layers extends Counted {
         parts().forEach(Counted::retain);
     }
 
+    /** Whether a key that is in no memtable, and not in the cache, is in no run either. */
+    boolean allInMemory() {
+        return runs.length == 0 || (cache != null && cache.wholeTable);
+    }
+
     List<RunInfo> infos() {
         return Stream.of(runs).map(run -> run.info).toList();
     }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
@@ -65,6 +66,10 @@ public final class LsmStorage implements Storage {
     /** A quarter of a store's share. Frozen memtables may take two more, and those kept as caches the last. */
     long maxActiveBytes() {
         return memoryBytes / 4 / Math.max(1, openStores.get());
+    }
+
+    long maxCacheBytes(Shape shape) {
+        return maxActiveBytes() / (shape.name().equals(Table.ACCOUNTS.name()) || shape.use() == Shape.Use.LOG ? 1 : 4);
     }
 
     @Override

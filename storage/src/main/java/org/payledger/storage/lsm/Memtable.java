@@ -17,10 +17,13 @@ final class Memtable extends Counted {
     static final int LATEST = Integer.MAX_VALUE;
 
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final int INDEX_BYTES_PER_KEY = 40;
+    static final int INDEX_BYTES_PER_KEY = 40;
 
     final Entries entries;
     final KeyOrder order;
+    /** For a {@link RowCache}: whether the runs hold no row that it lacks. It is set before the cache is published. */
+    boolean wholeTable;
+
     private final IndexPool indexes;
     private final long scrambler;
     private final AtomicInteger pins = new AtomicInteger();

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the memtable that a tree keeps for reads after a flush. Each of its rows is the newest that the runs hold for
- * its key, so any may be left out. It is built in the background and never changes, so views share it.
+ * its key, so any may be left out. It is built in the background and never changes, so views share it. While it holds the
+ * whole table, reads touch no run and no filter.
  */
 final class RowCache {
     private final Memtable rows;
@@ -18,15 +19,21 @@ final class RowCache {
     }
 
     /** The flushed rows, and as many of the old cache's as fit. The caller releases it. */
-    static Memtable after(Memtable flushed, @Nullable Memtable old, long tableRows, ChunkPool pool, long maxBytes) {
+    static @Nullable Memtable after(Memtable flushed, Shape shape, Layers before, ChunkPool pool, long maxBytes) {
+        Memtable old = shape.use() == Shape.Use.REWRITTEN ? before.cache : null;
+        long tableRows = before.infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
+        // A memtable is frozen only once it has passed its limit.
+        if (flushed.bytes() > maxBytes + maxBytes / 4) return null;
         // Copying a small share of a huge table would cost more than its few hits save.
         if (old == null || tableRows * (old.bytes() / Math.max(1, old.keys())) > 2 * maxBytes) {
             flushed.retain();
+            flushed.wholeTable = before.runs.length == 0;
             return flushed;
         }
         RowCache cache = new RowCache(new Memtable(pool, Math.max(flushed.keys(), old.keys())), maxBytes);
         cache.copy(flushed, true);
         cache.copy(old, false);
+        cache.rows.wholeTable = before.allInMemory() && cache.hasRoom();
         return cache.rows;
     }
 

@@ -68,6 +68,10 @@ final class Tree {
         startMerges();
     }
 
+    synchronized void cache(Memtable rows) {
+        publish(layers.frozen, rows, List.of(layers.runs));
+    }
+
     /** Drops the runs that hold only expired rows. */
     void expire(Retention latest) {
         synchronized (this) {

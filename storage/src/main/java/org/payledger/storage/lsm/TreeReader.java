@@ -51,6 +51,7 @@ final class TreeReader {
         if (findInActive()) return row;
         if (absences.contains(probe.prefix, probe.hash)) return null;
         if (findInOtherMemtables()) return row;
+        if (layers.allInMemory()) return null;
         for (int i = 0; i < layers.runs.length && probe.prefix <= layers.ceilings[i]; i++) {
             Run run = layers.runs[i];
             if (!run.mayHold(probe.prefix, probe.hash)) continue;
@@ -99,6 +100,7 @@ final class TreeReader {
         for (int i = 0; i < layers.frozen.size(); i++)
             count = layers.frozen.get(i).prefetch(hashes, prefixes, count, lowest, addresses);
         if (layers.cache != null) count = layers.cache.prefetch(hashes, prefixes, count, lowest, addresses);
+        if (layers.allInMemory()) return true;
         long suspects = 0;
         for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
             suspects |= layers.runs[i].mayHold(prefixes, hashes, count, scratch);
@@ -114,8 +116,13 @@ final class TreeReader {
         for (Memtable frozen : layers.frozen)
             sources.add(new MemtableCursor(frozen, frozen.mark(), from, false));
         long prefix = Bytes.prefix(from, 0, from.length);
-        for (Run run : layers.runs) {
-            if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from, blocks));
+        // A view may wait for the disk, and the runs are in order already.
+        if (pinned == null && layers.cache != null && layers.cache.wholeTable) {
+            sources.add(new MemtableCursor(layers.cache, layers.cache.mark(), from, false));
+        } else {
+            for (Run run : layers.runs) {
+                if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from, blocks));
+            }
         }
         Cursor rows = new MergingCursor(sources);
         for (Row next = rows.next(); next != null; next = rows.next()) {

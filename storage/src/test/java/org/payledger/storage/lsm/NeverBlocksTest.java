@@ -59,6 +59,30 @@ class NeverBlocksTest {
     }
 
     @Test
+    void aTableThatFitsIsReadFromMemoryAfterAStartAndLaterFlushes() {
+        for (int row = 0; row < 200; row++)
+            store.put(Table.SPANS, key(row), key(row));
+        node.await(store.checkpoint(1, node.path("first")));
+        store.close();
+        LsmStore started = node.open("store");
+        started.delete(Table.SPANS, key(0));
+        node.await(started.checkpoint(2, node.path("second")));
+        node.onLoop(() -> {
+            started.advance(1, 0, Long.MAX_VALUE);
+            Keys keys = new Keys();
+            for (int row = 0; row < 5_000; row++)
+                keys.add(key(row), 0, Long.BYTES);
+            assertThat(started.prefetch(Table.SPANS, keys)).isTrue();
+            for (int row = 0; row < 5_000; row++)
+                assertThat(started.get(Table.SPANS, key(row))).isEqualTo(row > 0 && row < 200 ? key(row) : null);
+            started.scan(Table.SPANS, Bytes.NONE, (_, _) -> ++rows > 0);
+            return true;
+        });
+        assertThat(rows).isEqualTo(199);
+        assertThat(node.machine.disk().usesOnLoops()).isZero();
+    }
+
+    @Test
     void newWorkIsRefusedWhileIndexesFillTheirMemory() {
         try (DurableStore small = new LsmStorage(MEMORY_BYTES, 2_000, new Random(1)).open(node.path("small"))) {
             small.advance(1, 0, 1);
