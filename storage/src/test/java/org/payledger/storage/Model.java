@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -40,7 +41,11 @@ public final class Model {
             Table table = TABLES.get(random.nextInt(TABLES.size()));
             byte[] key = key(random);
             if (step % 16 == 0) store.advance(1, 0, Long.MAX_VALUE);
-            if (step % 7 == 0) store.prefetch(table, List.of(key, new byte[0], key));
+            if (step % 7 < 2) {
+                Keys keys = new Keys();
+                List.of(key, new byte[0], key).forEach(one -> keys.add(one, 0, one.length));
+                store.prefetch(table, keys);
+            }
             if (step % 5 == 0) store.prefetchRecord(1 + random.nextInt(journal.size() + 1));
             switch (random.nextInt(10)) {
                 case 0, 1, 2, 3 -> {

@@ -92,13 +92,12 @@ final class Memtable extends Counted {
     }
 
     /**
-     * Loads the slots of some hashes, and the entries that they seem to lead to.
+     * Loads the slots of some hashes.
      *
-     * @param prefetched scratch space, as long as the hashes
-     * @return how many hashes lead to none; these are moved to the front, and so are their keys' prefixes
+     * @param prefetched gets the addresses that the other hashes seem to lead to
+     * @return how many hashes lead to no entry; these are moved to the front, and so are their keys' prefixes
      */
-    int prefetch(long[] hashes, long[] keyPrefixes, int count, long lowestKeyPrefix, int[] prefetched) {
-        if (lowestKeyPrefix > highestPrefix) return count;
+    int sift(long[] hashes, long[] keyPrefixes, int count, int[] prefetched) {
         long[] table = slots;
         long sum = 0;
         for (int i = 0; i < count; i++)
@@ -120,8 +119,18 @@ final class Memtable extends Counted {
                 prefetched[i - missing] = (int) slot;
             }
         }
-        entries.prefetch(prefetched, 0, count - missing);
         return missing;
+    }
+
+    /** Like {@link #sift}, and loads the entries too. */
+    int prefetch(long[] hashes, int count, int[] scratch) {
+        int missing = sift(hashes, hashes, count, scratch);
+        entries.prefetch(scratch, 0, count - missing);
+        return missing;
+    }
+
+    boolean reaches(long prefix) {
+        return prefix <= highestPrefix;
     }
 
     /** Points the row at the newest version, below a mark's end, of the key whose first version is given. */
@@ -142,7 +151,7 @@ final class Memtable extends Counted {
             entries.point(row, versions[i]);
             hashes[replaced++] = Bytes.hash(row.key, row.keyOffset, row.keyLength);
         }
-        prefetch(hashes, hashes, replaced, Long.MIN_VALUE, prefetched);
+        prefetch(hashes, replaced, prefetched);
     }
 
     private int newest(long hash, byte[] key, int offset, int length, int end) {

@@ -32,7 +32,8 @@ final class Preload implements Job {
     @Override
     public long step() {
         if (rows == null) {
-            rows = new MergingCursor(Stream.of(layers.runs).map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
+            rows = new MergingCursor(
+                    Stream.of(layers.runs).map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
         }
         for (int left = tree.shape.rowsPerStep(); left > 0; left--) {
             Row row = rows.next();

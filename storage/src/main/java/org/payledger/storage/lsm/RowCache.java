@@ -54,7 +54,7 @@ final class RowCache {
                 probes.add(new Probe().set(row.copyKey(), row.keyLength));
                 hashes[i] = probes.get(i).hash;
             }
-            rows.prefetch(hashes, hashes, count, Long.MIN_VALUE, addresses);
+            rows.prefetch(hashes, count, addresses);
             for (int i = 0; i < count; i++) {
                 source.point(row, mark.firstVersions()[from + i], mark.end());
                 if (!fromFlush && (row.deleted() || rows.find(probes.get(i), Memtable.LATEST, found))) continue;

@@ -16,27 +16,30 @@ final class TreeReader {
     private final long[] prefixes = new long[Prefetch.ROWS];
     private final long[] scratch = new long[Prefetch.ROWS];
     private final Absences absences = new Absences();
+    private final ExpectedReads expected = new ExpectedReads();
+    private final boolean mostlyAbsent;
     private final Row row = new Row();
     private final long[] hashes = new long[Prefetch.ROWS];
     private final int[] addresses = new int[Prefetch.ROWS];
     private @Nullable RunCursor cursor;
 
-    private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Layers layers, BlockCache.Access blocks) {
+    private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Tree tree, BlockCache.Access blocks) {
         this.blocks = blocks;
         this.active = active;
         this.pinned = pinned;
-        this.layers = layers;
+        layers = tree.acquire();
+        mostlyAbsent = tree.shape.use() != Shape.Use.REWRITTEN;
     }
 
     /** For the writer's thread: it sees later writes to the memtable. */
     static TreeReader following(Memtable active, Tree tree, BlockCache.Access blocks) {
         active.retain();
-        return new TreeReader(active, null, tree.acquire(), blocks);
+        return new TreeReader(active, null, tree, blocks);
     }
 
     /** For any thread: it sees no later writes. */
     static TreeReader pinned(Memtable active, Tree tree, BlockCache.Access blocks) {
-        return new TreeReader(active, active.pin(), tree.acquire(), blocks);
+        return new TreeReader(active, active.pin(), tree, blocks);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -48,6 +51,8 @@ final class TreeReader {
     @Nullable
     Row find(byte[] key, int length) {
         probe.set(key, length);
+        int window = expected.reached(probe.hash, hashes);
+        if (window > 0) load(window);
         if (findInActive()) return row;
         if (absences.contains(probe.prefix, probe.hash)) return null;
         if (findInOtherMemtables()) return row;
@@ -59,6 +64,15 @@ final class TreeReader {
             if (cursor.find(run, probe)) return cursor;
         }
         return null;
+    }
+
+    /** A key that is absent is about to be written to the active memtable, so its slot there is needed all the same. */
+    private void load(int window) {
+        int count = active.prefetch(hashes, window, addresses);
+        if (mostlyAbsent) return;
+        for (int i = 0; i < layers.frozen.size(); i++)
+            count = layers.frozen.get(i).prefetch(hashes, count, addresses);
+        if (layers.cache != null) layers.cache.prefetch(hashes, count, addresses);
     }
 
     boolean holdsInMemory(byte[] key) {
@@ -77,12 +91,10 @@ final class TreeReader {
         return layers.cache != null && layers.cache.find(probe, Memtable.LATEST, row);
     }
 
-    /**
-     * Loads into the processor's cache what {@link #find} will need of memtables and filters, and returns whether it
-     * will need no run.
-     */
+    /** Prepares {@link #find} for these keys, in this order, and returns whether it will need no run. */
     boolean prefetch(Keys keys) {
         boolean inMemory = true;
+        if (keys.count() > 1) expected.clear();
         for (int from = 0; from < keys.count(); from += Prefetch.ROWS)
             inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from));
         return inMemory;
@@ -95,12 +107,14 @@ final class TreeReader {
             prefixes[i] = Bytes.prefix(keys.bytes(), keys.offset(from + i), keys.length(from + i));
             lowest = Math.min(lowest, prefixes[i]);
         }
-        // A key beyond the active memtable's range is about to be written there.
-        int count = active.prefetch(hashes, prefixes, all, Long.MIN_VALUE, addresses);
-        for (int i = 0; i < layers.frozen.size(); i++)
-            count = layers.frozen.get(i).prefetch(hashes, prefixes, count, lowest, addresses);
-        if (layers.cache != null) count = layers.cache.prefetch(hashes, prefixes, count, lowest, addresses);
-        if (layers.allInMemory()) return true;
+        if (keys.count() > 1) expected.add(hashes, all);
+        if (!mostlyAbsent && layers.allInMemory()) return true;
+        int count = mostlyAbsent && keys.count() > 1 ? all : active.sift(hashes, prefixes, all, addresses);
+        for (int i = 0; i < layers.frozen.size(); i++) {
+            Memtable frozen = layers.frozen.get(i);
+            if (frozen.reaches(lowest)) count = frozen.sift(hashes, prefixes, count, addresses);
+        }
+        if (layers.cache != null) count = layers.cache.sift(hashes, prefixes, count, addresses);
         long suspects = 0;
         for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
             suspects |= layers.runs[i].mayHold(prefixes, hashes, count, scratch);

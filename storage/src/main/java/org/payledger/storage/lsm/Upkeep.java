@@ -95,7 +95,9 @@ final class Upkeep {
             }
             synchronized (this) {
                 running = !jobs.isEmpty();
-                return running ? rest : Workers.DONE;
+                if (!running) return Workers.DONE;
+                // One job's rest must not hold up the others.
+                return jobs.size() == 1 ? rest : 0;
             }
         }
 
