@@ -698,6 +698,31 @@ paths:
           description: The state.
           content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/routes:
+    get:
+      operationId: getRoutes
+      summary: Read which slots the node that answers is leading
+      description: A hint by which a client can save a hop. Any node answers any request.
+      responses:
+        '200':
+          description: The number of nodes in the cluster, and ranges of slots, each without its `to`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes, slots]
+                properties:
+                  nodes: {type: integer}
+                  slots:
+                    type: array
+                    items:
+                      type: object
+                      required: [from, to, shard]
+                      properties:
+                        from: {type: integer}
+                        to: {type: integer}
+                        shard: {type: integer}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/cluster:
     get:
       operationId: getClusterMap

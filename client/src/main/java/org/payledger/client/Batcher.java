@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,22 +11,24 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.payledger.client.model.Problem;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Sends writes in batches. A write leaves at once if a connection is free, so an idle client adds no wait and batches
- * grow with the load. Each item is retried by itself, in whichever batch leaves next.
+ * Sends writes in batches, while no stream is open: at a client's start, and through a gateway that passes only whole
+ * requests. A write leaves at once if a connection is free, so an idle client adds no wait and batches grow with the
+ * load. Each item is retried by itself.
  */
 final class Batcher {
     private static final int MAX_ITEMS = 1_000;
     private static final int MAX_BYTES = 256 * 1024;
 
-    private record Item(byte[] json, Call<?> call, Runnable whenResent, boolean alone) {}
+    private record Item(byte[] json, Errand errand, boolean alone) {
+        Call<?> call() {
+            return errand.call;
+        }
+    }
 
     /** The items, and the nodes that have rejected any of them. */
     private record Batch(List<Item> items, Set<URI> avoided) {}
@@ -35,10 +36,8 @@ final class Batcher {
     private final Transport transport;
     private final String path;
     private final byte[] opening;
-    private final String resultField;
     private final Function<byte[], Map<String, String>> credentials;
     private final int maxPending;
-    private final AtomicInteger pending = new AtomicInteger();
     private final Deque<Item> waiting = new ArrayDeque<>();
     private int freeConnections;
 
@@ -46,36 +45,33 @@ final class Batcher {
      * Makes a batcher for one endpoint.
      *
      * @param field the name of the array of items in a batch
-     * @param resultField a field that the result of every successful item has
      * @param credentials gives the headers that authenticate a body
      */
-    Batcher(Transport transport, String path, String field, String resultField,
+    Batcher(Transport transport, String path, String field,
             Function<byte[], Map<String, String>> credentials,
             int connections, int maxPending) {
         this.transport = transport;
         this.path = path;
         this.opening = ("{\"" + field + "\":[").getBytes(UTF_8);
-        this.resultField = resultField;
         this.credentials = credentials;
         this.freeConnections = connections;
         this.maxPending = maxPending;
     }
 
-    <T> CompletableFuture<Outcome<T>> submit(Object request, Duration timeout, Function<JsonNode, T> parser,
-            Runnable whenResent) {
-        byte[] json = Json.MAPPER.writeValueAsBytes(request);
-        if (pending.incrementAndGet() > maxPending) {
-            pending.decrementAndGet();
-            return CompletableFuture.completedFuture(new Outcome.Unknown<>(
-                    new Problem(0, "overloaded", "this client already has " + maxPending + " writes pending")));
+    void add(byte[] json, Errand errand) {
+        enqueue(new Item(json, errand, false));
+    }
+
+    /** Moves what is waiting to the streams. */
+    void handOver() {
+        List<Item> items;
+        synchronized (this) {
+            items = List.copyOf(waiting);
+            waiting.clear();
         }
-        Call<T> call = new Call<>(transport, timeout, parser);
-        // Two stages, so that the place is free before the caller's callbacks run, and cancelling still frees it.
-        CompletableFuture<Outcome<T>> outcome = call.outcome()
-                .whenComplete((result, failure) -> pending.decrementAndGet()).copy();
-        outcome.whenComplete((result, failure) -> call.outcome().cancel(false));
-        enqueue(new Item(json, call, whenResent, false));
-        return outcome;
+        for (Item item : items) {
+            if (!item.errand().joinStream()) enqueue(item);
+        }
     }
 
     private void enqueue(Item item) {
@@ -147,20 +143,20 @@ final class Batcher {
         boolean split = (whole.status() == 400 || whole.status() == 413) && batch.size() > 1;
         for (int i = 0; i < batch.size(); i++) {
             Item item = batch.get(i);
-            Reply reply = whole.succeeded() ? part(whole, i) : whole;
-            if (whole.copied() || item.call().unsettledAttempts() > 0) item.whenResent().run();
+            Reply reply = whole.succeeded() ? part(whole, i, item.errand()) : whole;
+            if (whole.copied()) item.errand().resent();
             if (split) {
-                enqueue(new Item(item.json(), item.call(), item.whenResent(), true));
+                enqueue(new Item(item.json(), item.errand(), true));
             } else {
                 // Whatever is said of a batch as a whole is recorded under none of its keys.
-                item.call().settle(reply, whole.succeeded() && reply.recorded(), () -> enqueue(item));
+                item.errand().settle(reply, whole.succeeded() && reply.recorded());
             }
         }
     }
 
-    private Reply part(Reply whole, int index) {
+    private static Reply part(Reply whole, int index, Errand errand) {
         JsonNode result = whole.body().path("results").path(index);
         return Reply.of(whole.node(), result.path("status").intValue(0), result.path("body"),
-                result.path("replayed").booleanValue(false), body -> body.path(resultField).isString());
+                result.path("replayed").booleanValue(false), errand::isAnswer);
     }
 }

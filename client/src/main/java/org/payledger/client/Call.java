@@ -1,11 +1,12 @@
 package org.payledger.client;
 
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.payledger.client.model.Problem;
@@ -16,24 +17,43 @@ final class Call<T> {
     private static final long FIRST_BACKOFF_MILLIS = 20;
     private static final long LONGEST_BACKOFF_MILLIS = 1_000;
 
+    final long deadlineNanos;
     private final Transport transport;
+    private final Duration timeout;
     private final Function<JsonNode, T> parser;
+    private final Runnable whenEnded;
     private final CompletableFuture<Outcome<T>> outcome = new CompletableFuture<>();
-    private volatile Problem lastProblem;
-    /** Attempts never overlap, and each is handed to the next through an executor or a lock. */
+    private volatile @Nullable Problem lastProblem;
+    /** Only the latest attempt changes these, and each is handed to the next through an executor or a lock. */
     private int unsettledAttempts;
     private Set<URI> rejectedBy = Set.of();
 
-    Call(Transport transport, Duration timeout, Function<JsonNode, T> parser) {
+    /** @param whenEnded runs once, before the caller's callbacks, or when the caller cancels */
+    Call(Transport transport, Duration timeout, Function<JsonNode, T> parser, Runnable whenEnded) {
         this.transport = transport;
+        this.timeout = timeout;
         this.parser = parser;
-        lastProblem = new Problem(0, "timeout", "no answer within " + timeout.toMillis() + " ms");
-        Future<?> deadline = transport.after(timeout, () -> giveUp(lastProblem));
-        outcome.whenComplete((result, failure) -> deadline.cancel(false));
+        this.whenEnded = whenEnded;
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
+        outcome.whenComplete((result, failure) -> end());
+        transport.deadlines().add(this);
     }
 
     CompletableFuture<Outcome<T>> outcome() {
         return outcome;
+    }
+
+    /** Waits for the outcome. An interrupt makes it unknown. */
+    Outcome<T> await() {
+        try {
+            return outcome.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            giveUp(new Problem(0, "interrupted", ""));
+            return outcome.join();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException("a call always completes normally", e);
+        }
     }
 
     /** How many attempts ended with neither a yes nor a no, and so may have been applied. */
@@ -47,7 +67,12 @@ final class Call<T> {
     }
 
     void giveUp(Problem problem) {
-        outcome.complete(new Outcome.Unknown<>(problem));
+        finish(new Outcome.Unknown<>(problem));
+    }
+
+    void expire() {
+        Problem last = lastProblem;
+        giveUp(last != null ? last : new Problem(0, "timeout", "no answer within " + timeout.toMillis() + " ms"));
     }
 
     /**
@@ -56,30 +81,42 @@ final class Call<T> {
      * @param refuses whether the reply is a no that holds for every attempt of this request
      */
     void settle(Reply reply, boolean refuses, Runnable retry) {
-        if (reply.succeeded()) {
-            apply(reply, retry);
-        } else if (refuses) {
-            outcome.complete(new Outcome.Refused<>(reply.problem()));
-        } else {
-            tryAgain(reply, retry);
-        }
+        if (conclude(reply, refuses)) return;
+        tryAgain(reply.succeeded() ? Reply.foreign(reply.node(), reply.status()) : reply, retry);
     }
 
-    private void apply(Reply reply, Runnable retry) {
-        T value;
-        try {
-            value = parser.apply(reply.body());
-        } catch (RuntimeException e) {
-            tryAgain(Reply.foreign(reply.node(), reply.status()), retry);
-            return;
+    /** Completes the call if the reply settles it, and returns whether it does. The reply may be to any attempt. */
+    boolean conclude(Reply reply, boolean refuses) {
+        Outcome<T> verdict;
+        if (reply.succeeded()) {
+            try {
+                verdict = new Outcome.Applied<>(parser.apply(reply.body()), reply.replayed());
+            } catch (RuntimeException e) {
+                return false;
+            }
+        } else if (refuses) {
+            verdict = new Outcome.Refused<>(reply.problem());
+        } else {
+            return false;
         }
-        outcome.complete(new Outcome.Applied<>(value, reply.replayed()));
+        finish(verdict);
+        return true;
+    }
+
+    private void finish(Outcome<T> result) {
+        end();
+        outcome.complete(result);
+    }
+
+    private void end() {
+        if (transport.deadlines().remove(this)) whenEnded.run();
     }
 
     private void tryAgain(Reply reply, Runnable retry) {
         // That one node is down says less than the reason that another gave.
         Problem problem = reply.problem();
-        if (lastProblem.status() == 0 || !problem.code().equals("unreachable")) lastProblem = problem;
+        Problem last = lastProblem;
+        if (last == null || last.status() == 0 || !problem.code().equals("unreachable")) lastProblem = problem;
         Duration pause = Duration.ZERO;
         if (reply.rejected()) {
             rejectedBy = new HashSet<>(rejectedBy);
@@ -89,7 +126,7 @@ final class Call<T> {
             unsettledAttempts++;
         }
         if (transport.nodes().suffice(rejectedBy)) {
-            giveUp(lastProblem);
+            expire();
             return;
         }
         transport.after(pause.plus(transport.nodes().shortestRest(rejectedBy)), () -> {

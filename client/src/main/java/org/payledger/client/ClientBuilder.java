@@ -3,10 +3,7 @@ package org.payledger.client;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +57,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** How many batches of writes may be on their way at once. The default is 16. */
+    /** How many batches of writes may be on their way at once, while no stream is open. The default is 16. */
     public ClientBuilder connections(int connections) {
         if (connections < 1) throw new IllegalArgumentException("connections must be at least 1");
         this.connections = connections;
@@ -76,15 +73,8 @@ public final class ClientBuilder {
 
     public LedgerClient build() {
         Transport transport = new Transport(urls, tls, attemptTimeout);
-        Map<String, String> bearer = Map.of("Authorization", "Bearer " + apiKey);
-        Batcher writes = new Batcher(transport, "/v1/batch", "requests", "id", body -> bearer, connections, maxPending);
-        return new LedgerClient(transport, bearer, writes, signer == null ? null : signed(transport, signer), timeout);
-    }
-
-    private Batcher signed(Transport transport, WebhookSigner with) {
-        return new Batcher(transport, "/v1/notifications/batch", "notifications", "status",
-                body -> with.headers("msg_" + UUID.randomUUID(), Instant.now().getEpochSecond(), body), connections,
-                maxPending);
+        return new LedgerClient(transport,
+                new Dispatcher(transport, "Bearer " + apiKey, signer, connections, maxPending), timeout);
     }
 
     static Duration positive(Duration timeout) {

@@ -1,5 +1,7 @@
 package org.payledger.client;
 
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -29,6 +31,8 @@ public final class Json {
             .withConfigOverride(Map.class, map -> map.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
             .addModule(new SimpleModule().addSerializer(Instant.class, new TimeWriter()))
             .build();
+
+    static final ObjectReader TREES = MAPPER.readerFor(JsonNode.class);
 
     private Json() {}
 

@@ -1,5 +1,6 @@
 package org.payledger.client;
 
+import org.payledger.client.Dispatcher.Write;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
@@ -32,7 +32,6 @@ import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Page;
 import org.payledger.client.model.Payment;
-import org.payledger.client.model.Problem;
 import org.payledger.client.model.Receipt;
 import org.payledger.client.model.Refund;
 import org.payledger.client.model.Snapshot;
@@ -45,32 +44,40 @@ import tools.jackson.databind.JsonNode;
 /**
  * A client for one cluster. Make one and share it between threads; it needs no closing.
  *
- * <p>Writes return at once, and are batched. Each is retried with its key, on any node, until it has an answer or its
+ * <p>Concurrent calls share packets. Writes return at once. Each is retried with its key, on any node, until it has an answer or its
  * time is up; its future then completes normally with an {@link Outcome}. Writes pending together may be applied in
- * any order. Callbacks run on the client's threads, where blocking delays the rest of the batch.
+ * any order. Callbacks run on the client's threads, where blocking delays the answers that came in the same packet.
  *
- * <p>Reads block, are retried in the same way, and throw {@link LedgerException} if refused or unanswered.
+ * <p>Reads block, are retried in the same way, and throw {@link LedgerException} if refused or unanswered. The
+ * commonest have a form that returns a future, which fails in the same way.
  */
 public final class LedgerClient {
     private static final int PAGE_SIZE = 1_000;
     private static final int API_KEY_BYTES = 24;
 
-    private record Write(String path, @Nullable String key, Object body) {}
-
     private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
 
+    /** A look-up that is on its way. */
+    private record Question<T>(Call<JsonNode> call, String notFound, Class<T> type) {
+        CompletableFuture<Optional<T>> future() {
+            return call.outcome().thenApply(this::answer);
+        }
+
+        Optional<T> answer(Outcome<JsonNode> outcome) {
+            if (outcome instanceof Outcome.Refused<JsonNode> no && no.problem().code().equals(notFound)) {
+                return Optional.empty();
+            }
+            return Optional.of(as(type).apply(orThrow(outcome, true)));
+        }
+    }
+
     private final Transport transport;
-    private final Map<String, String> bearer;
-    private final Batcher writes;
-    private final @Nullable Batcher notifications;
+    private final Dispatcher dispatcher;
     private final Duration timeout;
 
-    LedgerClient(Transport transport, Map<String, String> bearer, Batcher writes, @Nullable Batcher notifications,
-            Duration timeout) {
+    LedgerClient(Transport transport, Dispatcher dispatcher, Duration timeout) {
         this.transport = transport;
-        this.bearer = bearer;
-        this.writes = writes;
-        this.notifications = notifications;
+        this.dispatcher = dispatcher;
         this.timeout = timeout;
     }
 
@@ -79,9 +86,9 @@ public final class LedgerClient {
         return new ClientBuilder(urls, apiKey);
     }
 
-    /** A view with another deadline for each call. It is cheap, and shares this client's connections and batches. */
+    /** A view with another deadline for each call. It is cheap, and shares this client's connections. */
     public LedgerClient withTimeout(Duration other) {
-        return new LedgerClient(transport, bearer, writes, notifications, ClientBuilder.positive(other));
+        return new LedgerClient(transport, dispatcher, ClientBuilder.positive(other));
     }
 
     /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
@@ -95,11 +102,17 @@ public final class LedgerClient {
      * @param whenResent runs before the outcome is known, if the request was sent more than once
      */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account, Runnable whenResent) {
-        return writes.submit(new Write("/v1/accounts", null, account), timeout, as(Account.class), whenResent);
+        return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), false, timeout,
+ as(Account.class), whenResent);
     }
 
     public CompletableFuture<Outcome<Payment>> pay(String key, NewPayment payment) {
         return write(Query.of("/v1/payments"), key, payment, Payment.class);
+    }
+
+    /** As {@link #pay}, but only the payment's id comes back, which costs the cluster and the client less. */
+    public CompletableFuture<Outcome<String>> payForId(String key, NewPayment payment) {
+        return write(Query.of("/v1/payments"), key, payment, true, answer -> answer.path("id").stringValue());
     }
 
     public CompletableFuture<Outcome<Transfer>> transfer(String key, NewTransfer transfer) {
@@ -132,17 +145,20 @@ public final class LedgerClient {
 
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
     public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
-        if (notifications == null) throw new IllegalStateException("build the client with a webhook secret");
-        return notifications.submit(notification, timeout, as(Receipt.class), () -> {});
+        return dispatcher.report(notification, timeout, as(Receipt.class));
     }
 
     public Optional<Account> account(String id) {
-        return find(Query.of("/v1/accounts/%s", id), "account_not_found", Account.class);
+        return await(askAccount(id, null));
+    }
+
+    public CompletableFuture<Optional<Account>> accountAsync(String id) {
+        return askAccount(id, null).future();
     }
 
     /** The account as it stood at a past time. */
     public Optional<Account> account(String id, Instant asOf) {
-        return find(Query.of("/v1/accounts/%s", id).with("as_of", asOf), "account_not_found", Account.class);
+        return await(askAccount(id, asOf));
     }
 
     public List<SubAccount> subAccounts(String account) {
@@ -159,7 +175,11 @@ public final class LedgerClient {
     }
 
     public Optional<Payment> payment(String id) {
-        return find(Query.of("/v1/payments/%s", id), "payment_not_found", Payment.class);
+        return await(askPayment(id));
+    }
+
+    public CompletableFuture<Optional<Payment>> paymentAsync(String id) {
+        return askPayment(id).future();
     }
 
     /**
@@ -167,7 +187,11 @@ public final class LedgerClient {
      * since the request may still be on its way. Sending it again does.
      */
     public Optional<Payment> paymentByKey(String key) {
-        return find(Query.of("/v1/payments").with("key", key), "payment_not_found", Payment.class);
+        return await(askPaymentByKey(key));
+    }
+
+    public CompletableFuture<Optional<Payment>> paymentByKeyAsync(String key) {
+        return askPaymentByKey(key).future();
     }
 
     /** Every transaction of a payment, oldest first. */
@@ -186,15 +210,15 @@ public final class LedgerClient {
     }
 
     public Optional<Transfer> findTransfer(String id) {
-        return find(Query.of("/v1/transfers/%s", id), "transaction_not_found", Transfer.class);
+        return await(ask(Query.of("/v1/transfers/%s", id), Targets.id(id), "transaction_not_found", Transfer.class));
     }
 
     public Optional<Transaction> transaction(String id) {
-        return find(Query.of("/v1/transactions/%s", id), "transaction_not_found", Transaction.class);
+        return await(ask(Query.of("/v1/transactions/%s", id), Targets.id(id), "transaction_not_found", Transaction.class));
     }
 
     public Optional<Hold> hold(String id) {
-        return find(Query.of("/v1/holds/%s", id), "hold_not_found", Hold.class);
+        return await(ask(Query.of("/v1/holds/%s", id), Targets.id(id), "hold_not_found", Hold.class));
     }
 
     /** Takes a snapshot that holds everything acknowledged so far. */
@@ -279,16 +303,42 @@ public final class LedgerClient {
     }
 
     private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Class<T> type) {
-        return writes.submit(new Write(path.text(), requireNonNull(key, "key"), body), timeout, as(type), () -> {});
+        return write(path, key, body, false, as(type));
     }
 
-    private <T> Optional<T> find(Query query, String notFound, Class<T> type) {
-        try {
-            return Optional.of(as(type).apply(get(query.text(), "id")));
-        } catch (LedgerException e) {
-            if (e.problem().code().equals(notFound)) return Optional.empty();
-            throw e;
+    private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, boolean minimal,
+            Function<JsonNode, T> parser) {
+        return dispatcher.write(new Write(path.text(), requireNonNull(key, "key"), body), Targets.key(key), minimal,
+                timeout, parser, () -> {});
+    }
+
+    private Question<Account> askAccount(String id, @Nullable Instant asOf) {
+        return ask(Query.of("/v1/accounts/%s", id).with("as_of", asOf), Targets.account(id), "account_not_found",
+                Account.class);
+    }
+
+    private Question<Payment> askPayment(String id) {
+        return ask(Query.of("/v1/payments/%s", id), Targets.id(id), "payment_not_found", Payment.class);
+    }
+
+    private Question<Payment> askPaymentByKey(String key) {
+        return ask(Query.of("/v1/payments").with("key", key), Targets.key(key), "payment_not_found", Payment.class);
+    }
+
+    private <T> Question<T> ask(Query query, int target, String notFound, Class<T> type) {
+        return new Question<>(dispatcher.lookUp(query.text(), target, timeout), notFound, type);
+    }
+
+    private static <T> Optional<T> await(Question<T> question) {
+        return question.answer(question.call().await());
+    }
+
+    /** With no key, there is no earlier call to allow for: a rejection is final unless an attempt may have had effect. */
+    private static JsonNode orThrow(Outcome<JsonNode> outcome, boolean withoutEffect) {
+        if (withoutEffect && outcome instanceof Outcome.Unknown<JsonNode> unknown && unknown.lastProblem().isRejection()) {
+            throw new LedgerException(unknown.lastProblem(), false);
         }
+        return outcome.orThrow();
     }
 
     private <T> Pages<T> list(Query query, Class<T> row) {
@@ -306,25 +356,12 @@ public final class LedgerClient {
 
     private JsonNode call(String method, String path, byte[] body, String... fields) {
         if (!path.startsWith("/") || path.startsWith("//")) throw new IllegalArgumentException("not a path: " + path);
-        Call<JsonNode> call = new Call<>(transport, timeout, answer -> answer);
-        attempt(call, Request.of(method, path, bearer, body,
+        Call<JsonNode> call = new Call<>(transport, timeout, answer -> answer, () -> {});
+        attempt(call, Request.of(method, path, dispatcher.bearer(), body,
                 answer -> answer.isObject() && !answer.isEmpty() && Arrays.stream(fields).allMatch(answer::has),
                 method.equals("GET")));
-        try {
-            Outcome<JsonNode> outcome = call.outcome().get();
-            // With no key, there is no earlier call to allow for: a rejection is final unless an attempt was lost.
-            if (outcome instanceof Outcome.Unknown<JsonNode> unknown && unknown.lastProblem().isRejection()
-                    && (method.equals("GET") || call.unsettledAttempts() == 0)) {
-                throw new LedgerException(unknown.lastProblem(), false);
-            }
-            return outcome.orThrow();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            call.giveUp(new Problem(0, "interrupted", ""));
-            return call.outcome().join().orThrow();
-        } catch (ExecutionException e) {
-            throw new IllegalStateException("a call always completes normally", e);
-        }
+        Outcome<JsonNode> outcome = call.await();
+        return orThrow(outcome, method.equals("GET") || call.unsettledAttempts() == 0);
     }
 
     private void attempt(Call<JsonNode> call, Request request) {

@@ -71,6 +71,20 @@ final class Nodes {
         return isSilent(state(url)) && load(best, avoided) < UNWELL ? Optional.of(begin(best)) : Optional.empty();
     }
 
+    List<URI> urls() {
+        return urls;
+    }
+
+    synchronized boolean isWell(URI url) {
+        return !state(url).failed && !isResting(state(url));
+    }
+
+    /** Passes over a node whose stream has failed, until it answers a probe. */
+    synchronized void fail(URI url) {
+        state(url).failed = true;
+        state(url).probeAfterNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+    }
+
     int count() {
         return urls.size();
     }

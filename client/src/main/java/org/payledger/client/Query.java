@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Instant;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A path with its query string. Every value is escaped, so no id or key can change which resource is meant. */
 record Query(String text) {
-    /** Fills each {@code %s} of a path with an id. */
-    static Query of(String path, String... ids) {
-        return new Query(String.format(path, Arrays.stream(ids).map(Query::escape).toArray()));
+    static Query of(String path) {
+        return new Query(path);
+    }
+
+    /** Fills the {@code %s} of a path with an id. */
+    static Query of(String path, String id) {
+        return new Query(path.replace("%s", escape(id)));
     }
 
     /** Adds a parameter, unless its value is null. */

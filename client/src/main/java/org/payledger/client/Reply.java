@@ -36,6 +36,10 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
         return new Reply(node, 0, Json.MAPPER.createObjectNode().put("code", code).put("detail", detail), false, false);
     }
 
+    static Reply late(URI node) {
+        return none(node, "timeout", node + " did not answer in time");
+    }
+
     Reply asCopied() {
         return new Reply(node, status, body, replayed, true);
     }

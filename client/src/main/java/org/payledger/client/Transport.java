@@ -37,6 +37,7 @@ final class Transport {
     private final Duration silence;
     private final Duration attemptTimeout;
     private final HttpClient http;
+    private final Deadlines deadlines = new Deadlines(this);
     private final ExecutorService workers = Executors.newCachedThreadPool(Transport::daemon);
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, Transport::daemon);
 
@@ -56,14 +57,45 @@ final class Transport {
         return nodes;
     }
 
+    Deadlines deadlines() {
+        return deadlines;
+    }
+
+    SSLContext tls() {
+        return http.sslContext();
+    }
+
+    /** How long a node may answer nothing before its calls are sent to another too. */
+    Duration silence() {
+        return silence;
+    }
+
+    /** A request that has failed before gets longer, so that one which is merely slow can finish. */
+    long attemptNanos(int failedAttempts) {
+        return attemptTimeout.toNanos() << Math.min(failedAttempts, 2);
+    }
+
+    /** Resolving the path against the URL would drop the URL's own path, by which a gateway may pick the cluster. */
+    static URI locate(URI node, String path) {
+        return URI.create(LAST_SLASHES.matcher(node.toString()).replaceFirst("") + path);
+    }
+
+    void execute(Runnable task) {
+        workers.execute(task);
+    }
+
+    /** Asks a failed node for its health, if one is due. */
+    void probe() {
+        nodes.beginProbe().ifPresent(failed -> send(failed, HEALTH.path(), HEALTH, 0));
+    }
+
     /** Runs a task later. Not on the timer's thread, since a task may run a caller's callbacks. */
     Future<?> after(Duration delay, Runnable task) {
         return timer.schedule(() -> workers.execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /**
-     * Sends a request to one node. The future always completes normally. A request that has failed before gets
-     * longer, so that one which is merely slow can finish.
+     * Sends a request to one node. The future always completes normally.
      *
      * @param avoided the nodes that have rejected it
      */
@@ -74,17 +106,15 @@ final class Transport {
         CompletableFuture<Reply> reply = request.repeatable()
                 ? new Race(node, avoided, sender).start()
                 : sender.apply(node);
-        nodes.beginProbe().ifPresent(failed -> send(failed, HEALTH.path(), HEALTH, 0));
+        probe();
         return reply;
     }
 
     private CompletableFuture<Reply> send(URI node, String path, Request request, int failedAttempts) {
-        // Resolving the path against the URL would drop the URL's own path, by which a gateway may pick the cluster.
-        URI target = URI.create(LAST_SLASHES.matcher(node.toString()).replaceFirst("") + path);
-        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.http().copy().uri(target).build(),
+        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.http().copy().uri(locate(node, path)).build(),
                 HttpResponse.BodyHandlers.ofByteArray());
         // HttpRequest's own timeout ends with the headers, and a node can stall after them.
-        Future<?> timeout = after(attemptTimeout.multipliedBy(1L << Math.min(failedAttempts, 2)),
+        Future<?> timeout = after(Duration.ofNanos(attemptNanos(failedAttempts)),
                 () -> response.cancel(true));
         return response.handleAsync((answer, failure) -> {
             timeout.cancel(false);
@@ -116,7 +146,7 @@ final class Transport {
         }
         if (cause instanceof ConnectException) return Reply.none(node, "unreachable", "cannot connect to " + node);
         if (cause instanceof CancellationException)
-            return Reply.none(node, "timeout", node + " did not answer in time");
+            return Reply.late(node);
         return Reply.none(node, "unreachable", node + ": " + cause);
     }
 

@@ -1,5 +1,6 @@
 package org.payledger.client;
 
+import com.sun.net.httpserver.HttpHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -40,6 +41,13 @@ final class FakeNode implements AutoCloseable {
     }
 
     FakeNode(HttpServer server, Script script) throws IOException {
+        this(server, script, exchange -> {
+            exchange.sendResponseHeaders(404, -1);
+            exchange.close();
+        });
+    }
+
+    FakeNode(HttpServer server, Script script, HttpHandler streams) throws IOException {
         this.server = server;
         server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(threads);
@@ -53,6 +61,7 @@ final class FakeNode implements AutoCloseable {
                 Thread.currentThread().interrupt();
             }
         });
+        server.createContext("/v1/stream", streams);
         server.start();
     }
 

@@ -78,7 +78,7 @@ class WritesTest {
         URI node = URI.create("http://localhost");
         var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false);
         var call = new Call<>(new Transport(List.of(node), null, Duration.ofSeconds(1)), Duration.ofSeconds(1),
-                body -> body);
+                body -> body, () -> {});
         call.settle(reason, false, () -> {});
         call.settle(Reply.none(node, "unreachable", "cannot connect"), false, () -> {});
         assertThat(call.outcome().join()).isEqualTo(new Outcome.Unknown<>(reason.problem()));

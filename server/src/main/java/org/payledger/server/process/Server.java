@@ -1,5 +1,6 @@
 package org.payledger.server.process;
 
+import org.payledger.server.cluster.LeaderRoutes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -179,6 +180,7 @@ public final class Server implements AutoCloseable {
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {
         var routes = new Routes();
         new ClusterApi(node.cluster(), census, node.background()).addTo(routes);
+        new LeaderRoutes(node.cluster(), node.hosts()).addTo(routes);
         TimeRoutes.addTo(routes, node.clock()::dateMicros);
         auditor.addTo(routes);
         var cuts = new Cuts(directory.cuts());

@@ -21,9 +21,10 @@ import tools.jackson.core.util.JsonRecyclerPools;
  * @param digest a hash of the body's bytes; 0 for an item of a batch
  */
 record Answer(int status, boolean replayed, boolean resent, int digest, Body body) {
+    static final int UNREADABLE = -1;
+
     private static final JsonFactory JSON = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
-    private static final int UNREADABLE = -1;
     private static final int QUOTED_BYTES = 300;
 
     static Answer of(Response response) {

@@ -9,7 +9,7 @@ record Balances(Population population, Mismatches mismatches, boolean shared) {
     void check(Sender sender, int account, Runnable done) {
         String id = population.id(account);
         Books.Start start = population.beginRead(account);
-        sender.get("/v1/accounts/" + id, answer -> {
+        sender.readAccount(id, answer -> {
             Books.Range range = shared && population.isBuiltIn(account)
                     ? new Books.Range(0, Long.MAX_VALUE)
                     : population.endRead(account, start);

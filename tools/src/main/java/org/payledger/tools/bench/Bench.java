@@ -1,5 +1,7 @@
 package org.payledger.tools.bench;
 
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.LedgerClient;
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -31,6 +33,7 @@ final class Bench implements AutoCloseable {
     private static final int READING_AT_ONCE = 1024;
 
     private final Workload workload;
+    private final LedgerClient ledger;
     private final Notifications signer;
     private final List<ProcessHandle> servers;
     private final PrintWriter progress;
@@ -47,10 +50,11 @@ final class Bench implements AutoCloseable {
      * @param shared others write to the cluster too
      * @param run the name under which a team shares its merchants
      */
-    Bench(Workload workload, LoadSettings settings, Notifications signer, int threads, List<ProcessHandle> servers,
+    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, Notifications signer, int threads, List<ProcessHandle> servers,
             boolean shared, @Nullable String run,
             PrintWriter progress) {
         this.workload = workload;
+        this.ledger = ledger;
         this.signer = signer;
         this.servers = servers;
         this.progress = progress;
@@ -60,11 +64,17 @@ final class Bench implements AutoCloseable {
         for (int i = 0; i < threads; i++) {
             int loop = i;
             LoadClient client = new LoadClient(loops.next(), settings);
-            Sender sender = new Sender(client, signer, workload.batch(), workload.linger(), workload.minimal());
+            Sender sender = sender(client, workload.batch(), workload.minimal());
             clients.add(client);
             drivers.add(new Driver(client.loop(), threads, sender,
                     meter -> new Traffic(loop, threads, workload, population, sender, balances, mismatches, meter)));
         }
+    }
+
+    private Sender sender(LoadClient client, int batch, boolean minimal) {
+        return workload.client()
+                ? new ClientSender(ledger, client.loop(), minimal)
+                : new HttpSender(client, signer, batch, workload.linger(), minimal);
     }
 
     Mismatches mismatches() {
@@ -88,13 +98,12 @@ final class Bench implements AutoCloseable {
         sweep("accounts opened", ACCOUNT_BATCH, OPENING_AT_ONCE,
                 account -> merchantsToo ? !population.isBuiltIn(account) : population.isCustomer(account),
                 (sender, account, done) -> {
-                    String json = "{\"id\":\"" + population.id(account) + "\",\"kind\":\""
-                            + (population.isCustomer(account) ? "customer" : "merchant")
-                            + "\",\"currency\":\"" + workload.currency() + "\",\"opening_balance\":"
-                            + population.opening(account) + "}";
-                    sender.post("/v1/accounts", null, json, answer -> {
-                        if (answer.status() != 201 || !answer.body().id.equals(population.id(account))) {
-                            mismatches.add("expected a new account " + json, answer);
+                    NewAccount definition = population.isCustomer(account)
+                            ? NewAccount.customer(population.id(account), workload.currency(), population.opening(account))
+                            : NewAccount.merchant(population.id(account), workload.currency());
+                    sender.open(definition, answer -> {
+                        if (answer.status() != 201 || !answer.body().id.equals(definition.id())) {
+                            mismatches.add("expected a " + definition, answer);
                         }
                         done.run();
                     });
@@ -170,7 +179,7 @@ final class Bench implements AutoCloseable {
         try (Progress count = new Progress(progress, what)) {
             int parts = clients.size();
             IntStream.range(0, parts)
-                    .mapToObj(part -> new Sweep(new Sender(clients.get(part), signer, batch, workload.linger(), true),
+                    .mapToObj(part -> new Sweep(sender(clients.get(part), batch, true),
                             IntStream.iterate(part, account -> account < population.size(), account -> account + parts)
                                     .filter(wanted)
                                     .takeWhile(_ -> mismatches.count() < Mismatches.ENOUGH).iterator(),

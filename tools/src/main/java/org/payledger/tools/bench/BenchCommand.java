@@ -68,12 +68,12 @@ public final class BenchCommand implements Callable<Integer> {
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
                                 load.pipeline),
-                        new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared, run,
+                        target.client(), new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared, run,
                         output.err())) {
             bench.openAccounts(generator == 0);
             Team team = null;
             if (seat != null) {
-                team = new Team(seat, new Noticeboard(target.client().build(), seat.run(), load.workload().currency()));
+                team = new Team(seat, new Noticeboard(target.client(), seat.run(), load.workload().currency()));
                 sleepUntil(team.agreeOnStart(load.workload().merchants() + " merchants and " + load.steps()));
             }
             if (startAt != null) sleepUntil(startAt);

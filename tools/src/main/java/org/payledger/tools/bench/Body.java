@@ -1,5 +1,8 @@
 package org.payledger.tools.bench;
 
+import org.payledger.client.model.Account;
+import org.payledger.client.model.Transfer;
+import java.util.Locale;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.core.JsonParser;
@@ -30,6 +33,42 @@ final class Body {
     long disputed = ABSENT;
     long balance = ABSENT;
     List<Entry> entries = List.of();
+
+    static Body ofId(String id) {
+        Body body = new Body();
+        body.id = id;
+        return body;
+    }
+
+    static Body of(Account account) {
+        Body body = ofId(account.id());
+        body.balance = account.balance().longValue();
+        return body;
+    }
+
+    static Body of(Transfer transfer) {
+        Body body = ofId(transfer.id());
+        body.from = transfer.from();
+        body.to = transfer.to();
+        body.amount = transfer.amount();
+        return body;
+    }
+
+    static Body of(org.payledger.client.model.Payment payment) {
+        Body body = ofId(payment.id());
+        body.status = payment.status().name().toLowerCase(Locale.ROOT);
+        body.from = payment.customer();
+        body.to = payment.merchant();
+        body.currency = payment.currency();
+        body.created = payment.created().getEpochSecond() + " s " + payment.created().getNano() + " ns";
+        body.amount = payment.amount();
+        body.fee = payment.fee();
+        body.refunded = payment.amountRefunded();
+        body.disputed = payment.amountDisputed();
+        body.entries = new ArrayList<>(4);
+        payment.entries().forEach(net -> body.entries.add(new Entry(net.account(), net.amount())));
+        return body;
+    }
 
     /** Reads the object whose opening brace is the current token. */
     static Body read(JsonParser json) {

@@ -34,6 +34,9 @@ final class LoadOptions {
     @Option(names = "--payments-alone", description = "No notifications, retries, reads or transfers.")
     private boolean paymentsAlone;
 
+    @Option(names = "--client", description = "Make one call of the Java client for each request, and let it do the batching.")
+    private boolean client;
+
     @Option(names = "--batch", paramLabel = "N", description = "The most writes in one request, up to 1000. Default: 1")
     private int batch = 1;
 
@@ -61,7 +64,7 @@ final class LoadOptions {
     @Option(names = "--currency", paramLabel = "CODE", description = "Default: USD")
     private String currency = "USD";
 
-    @Option(names = "--in-flight", paramLabel = "N", description = "The most payments outstanding. Default: 100000; flat out, 48 batches or 2000.")
+    @Option(names = "--in-flight", paramLabel = "N", description = "The most payments outstanding. Default: 100000; flat out, 48 batches, 2000 singly, or 12000 with --client.")
     private @Nullable Integer inFlight;
 
     @Option(names = "--threads", paramLabel = "N", description = "Default: two for every five cores.")
@@ -87,6 +90,7 @@ final class LoadOptions {
         within("--connections", connections, 1, 1_000_000);
         within("--pipeline", pipeline, 1, 1024);
         require(currency.matches("[A-Z]{3}"), "--currency must be an ISO 4217 code, such as USD");
+        require(!client || batch == 1, "give --client or --batch, not both");
         require(p99Millis > 0, "--p99 must be above 0");
         require(!(search && flatOut), "give --search or --flat-out, not both");
         require(!search || rates.size() == 1, "--search starts from one --rate");
@@ -101,7 +105,7 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, minimal, batch,
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, minimal, client, batch,
                 Duration.ofMillis(lingerMillis));
     }
 
@@ -123,6 +127,6 @@ final class LoadOptions {
     }
 
     private int inFlight() {
-        return Objects.requireNonNullElse(inFlight, flatOut ? Math.max(2000, 48 * batch) : 100_000);
+        return Objects.requireNonNullElse(inFlight, flatOut ? Math.max(2000, 48 * (client ? 250 : batch)) : 100_000);
     }
 }

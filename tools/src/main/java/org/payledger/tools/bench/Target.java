@@ -19,10 +19,11 @@ record Target(LoadSettings settings, String webhookSecret, List<ProcessHandle> s
         Closeable cleanUp)
         implements
             Closeable {
-    ClientBuilder client() {
+    /** A new client. The steps bound what is outstanding, so it need not. */
+    LedgerClient client() {
         ClientBuilder builder = LedgerClient.builder(settings.urls(), Objects.requireNonNull(settings.apiKey()))
-                .webhookSecret(webhookSecret).timeout(Sender.PATIENCE);
-        return settings.trusted() == null ? builder : builder.trust(settings.trusted());
+                .webhookSecret(webhookSecret).timeout(Sender.PATIENCE).maxPending(Integer.MAX_VALUE);
+        return (settings.trusted() == null ? builder : builder.trust(settings.trusted())).build();
     }
 
     @Override

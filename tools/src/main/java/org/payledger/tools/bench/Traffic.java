@@ -1,8 +1,8 @@
 package org.payledger.tools.bench;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewTransfer;
 
-import java.net.URLEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,7 @@ final class Traffic {
         Split split = payment.split(0);
         book(payment, NOTHING, split, false);
         meter.sent(kind);
-        sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
+        sender.pay(payment.key, request(payment, customerId, merchantId), answer -> {
             payment.id = answer.body().id;
             payment.bytesDigest = answer.digest();
             if (isFirstSuccess(answer)
@@ -130,10 +130,8 @@ final class Traffic {
         return answer.status() == 201 && (answer.resent() || !answer.replayed());
     }
 
-    private String json(Payment payment, String customerId, String merchantId) {
-        return "{\"customer\":\"" + customerId + "\",\"merchant\":\"" + merchantId + "\",\"amount\":" + payment.amount
-                + ",\"fee\":"
-                + payment.fee + ",\"currency\":\"" + workload.currency() + "\"}";
+    private NewPayment request(Payment payment, String customerId, String merchantId) {
+        return new NewPayment(customerId, merchantId, payment.amount, payment.fee, workload.currency());
     }
 
     private void follow(Payment payment) {
@@ -194,7 +192,7 @@ final class Traffic {
         String customerId = population.id(payment.customer);
         String merchantId = population.id(payment.merchant);
         meter.sent(Kind.RETRY);
-        sender.post("/v1/payments", payment.key, json(payment, customerId, merchantId), answer -> {
+        sender.pay(payment.key, request(payment, customerId, merchantId), answer -> {
             if (answer.status() != 201 || !answer.replayed() || answer.digest() != payment.bytesDigest
                     || !isMade(payment, answer.body(), customerId, merchantId)) {
                 mismatches.add("expected an exact replay of " + payment, answer);
@@ -210,10 +208,7 @@ final class Traffic {
 
     private void beginLookUp(Payment payment, long dueNanos) {
         int leastFacts = payment.factsAcknowledged;
-        String path = random.nextBoolean()
-                ? "/v1/payments/" + payment.id
-                : "/v1/payments?key=" + URLEncoder.encode(payment.key, US_ASCII);
-        sender.get(path, answer -> {
+        Consumer<Answer> check = answer -> {
             boolean matched = false;
             for (int facts = leastFacts; facts <= payment.factsSent && !matched; facts++) {
                 matched = payment.matches(answer.body(), facts, population.id(payment.customer),
@@ -224,7 +219,9 @@ final class Traffic {
                 mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts", answer);
             }
             meter.answered(Kind.LOOK_UP, dueNanos);
-        });
+        };
+        if (random.nextBoolean()) sender.readPayment(payment.id, check);
+        else sender.readPaymentByKey(payment.key, check);
     }
 
     private void read(Kind kind, int account, long dueNanos) {
@@ -242,18 +239,16 @@ final class Traffic {
         String funding = "funding:" + workload.currency();
         String from = change > 0 ? funding : population.id(account);
         String to = change > 0 ? population.id(account) : funding;
-        String json = "{\"from\":\"" + from + "\",\"to\":\"" + to + "\",\"amount\":" + Math.abs(change)
-                + ",\"currency\":\""
-                + workload.currency() + "\"}";
+        var transfer = new NewTransfer(from, to, Math.abs(change), workload.currency());
         book(account, change, false);
         meter.sent(kind);
-        sender.post("/v1/transfers", newKey(population.id(account)), json, answer -> {
+        sender.transfer(newKey(population.id(account)), transfer, answer -> {
             Body body = answer.body();
             if (isFirstSuccess(answer) && !body.id.isEmpty() && (workload.minimal()
                     || (from.equals(body.from) && to.equals(body.to) && body.amount == Math.abs(change)))) {
                 book(account, change, true);
             } else {
-                mismatches.add("expected a new transfer " + json, answer);
+                mismatches.add("expected a " + transfer, answer);
             }
             meter.answered(kind, dueNanos);
         });

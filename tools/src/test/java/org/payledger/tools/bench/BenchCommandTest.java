@@ -60,7 +60,7 @@ class BenchCommandTest {
             String team = SMALL + " --minimal --threads 1 --flash-sale 50 --run sale --generators 2 --dir "
                     + cluster.root();
             CompletableFuture<Run> second = CompletableFuture
-                    .supplyAsync(() -> bench(new StringWriter(), team + " --batch 20 --generator 1"), threads);
+                    .supplyAsync(() -> bench(new StringWriter(), team + " --client --generator 1"), threads);
             Run first = bench(new StringWriter(), team);
             assertThat(first.exit()).as(first.out()).isZero();
             assertThat(second.join().exit()).as(second.join().out()).isZero();

@@ -1,0 +1,66 @@
+package org.payledger.client;
+
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A write, a notification or a look-up: a call that is safe to repeat, and small enough to share a stream. */
+abstract class Errand {
+    final Call<?> call;
+    /** Where it is best sent; see {@link Targets}. */
+    final int target;
+    private final Streams streams;
+    private final Runnable whenResent;
+    private volatile @Nullable URI lastNode;
+
+    /** @param whenResent runs before the outcome is known, if the call was sent more than once */
+    Errand(Streams streams, Call<?> call, int target, Runnable whenResent) {
+        this.streams = streams;
+        this.call = call;
+        this.target = target;
+        this.whenResent = whenResent;
+    }
+
+    /** Writes the fields of its line after the id, and the closing brace. */
+    abstract void writeFields(ByteArrayOutputStream line);
+
+    /** Tells the body of the ledger's yes from a gateway's. */
+    abstract boolean isAnswer(JsonNode body);
+
+    /** Makes an attempt in a request that ends, for when no stream is open. */
+    abstract void sendWithoutStream();
+
+    /** Whether a reply is a no that holds for every attempt. */
+    boolean isRefusal(Reply reply) {
+        return reply.recorded();
+    }
+
+    boolean fitsInLine() {
+        return true;
+    }
+
+    /** The node whose attempt last failed. */
+    final @Nullable URI lastNode() {
+        return lastNode;
+    }
+
+    final void send() {
+        if (!joinStream()) sendWithoutStream();
+    }
+
+    final boolean joinStream() {
+        return fitsInLine() && streams.offer(this);
+    }
+
+    final void resent() {
+        whenResent.run();
+    }
+
+    /** Ends the call, or sends it again. */
+    final void settle(Reply reply, boolean refused) {
+        if (call.unsettledAttempts() > 0) resent();
+        lastNode = reply.node();
+        call.settle(reply, refused, this::send);
+    }
+}

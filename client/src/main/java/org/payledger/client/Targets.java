@@ -1,0 +1,67 @@
+package org.payledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a call goes first in the ledger, as one number: a slot, or after the slots a shard. The hashes are the
+ * ledger's own, which this jar cannot depend on. A wrong target costs a hop and nothing else.
+ */
+final class Targets {
+    static final int ANY = -1;
+    static final int SLOTS = 1 << 14;
+    static final int COUNT = SLOTS + (1 << 12);
+
+    private static final int SHARD_DIGITS = 4;
+    private static final MessageDigest SHA_256 = sha256();
+
+    private Targets() {}
+
+    static int account(@Nullable String id) {
+        return id == null ? ANY : (int) mix(id.hashCode()) & (SLOTS - 1);
+    }
+
+    static int key(String key) {
+        int tagEnd = key.startsWith("{") ? key.indexOf('}') : -1;
+        if (tagEnd > 1) return account(key.substring(1, tagEnd));
+        try {
+            byte[] digest = ((MessageDigest) SHA_256.clone()).digest(key.getBytes(UTF_8));
+            return (int) ByteBuffer.wrap(digest).getLong(Long.BYTES) & (SLOTS - 1);
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException("the JDK's SHA-256 can be copied", e);
+        }
+    }
+
+    /** The shard that made a payment, a transfer or a hold. */
+    static int id(@Nullable String id) {
+        if (id == null) return ANY;
+        int from = id.indexOf('_') + 1;
+        for (int at = from; at < from + SHARD_DIGITS; at++) {
+            if (at >= id.length() || !HexFormat.isHexDigit(id.charAt(at))) return ANY;
+        }
+        return shard(HexFormat.fromHexDigits(id, from, from + SHARD_DIGITS));
+    }
+
+    static int shard(int number) {
+        return number < 0 || number >= COUNT - SLOTS ? ANY : SLOTS + number;
+    }
+
+    static long mix(long value) {
+        long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+        mixed = (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
+        return mixed ^ (mixed >>> 32);
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package org.payledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.payledger.client.FakeNode.applied;
+import static org.payledger.client.FakeNode.failed;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Notification;
+import org.payledger.client.model.Problem;
+import org.payledger.client.model.Transfer;
+import tools.jackson.databind.JsonNode;
+
+/** An attempt here has 20 s, and a call 15, so a test that waits for a stalled attempt to end fails. */
+@Timeout(60)
+class StreamsTest {
+    private static final NewTransfer TRANSFER = new NewTransfer("a", "b", 1, "USD");
+    private static final String SECRET = "whsec_" + Base64.getEncoder().encodeToString(new byte[24]);
+
+    private final List<StreamingNode> nodes = List.of(new StreamingNode(), new StreamingNode(), new StreamingNode());
+    private final LedgerClient client = LedgerClient.builder(nodes.stream().map(StreamingNode::url).toList(), "secret")
+            .webhookSecret(SECRET).attemptTimeout(Duration.ofSeconds(20)).timeout(Duration.ofSeconds(15)).build();
+
+    StreamsTest() throws IOException {}
+
+    @AfterEach
+    void closeNodes() {
+        nodes.forEach(StreamingNode::close);
+    }
+
+    private void openStreams() {
+        for (int round = 0; nodes.stream().anyMatch(node -> node.lines.isEmpty()); round++) {
+            transferAll("opening-" + round + "-", 10);
+        }
+        nodes.forEach(node -> node.lines.clear());
+    }
+
+    private void transferAll(String prefix, int count) {
+        var outcomes = IntStream.range(0, count).mapToObj(i -> client.transfer(prefix + i, TRANSFER)).toList();
+        for (int i = 0; i < count; i++) assertThat(outcomes.get(i).join().orThrow().id()).isEqualTo(prefix + i);
+    }
+
+    private static String key(JsonNode line) {
+        return line.path("key").asString();
+    }
+
+    @Test
+    void callsThatAreNotAnsweredDelayNoOthers() {
+        openStreams();
+        nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") ? null : applied(key(line)));
+        var stalled = IntStream.range(0, 100).mapToObj(i -> client.transfer("stalled" + i, TRANSFER)).toList();
+        transferAll("k", 500);
+        assertThat(stalled).noneMatch(CompletableFuture::isDone).allMatch(call -> call.cancel(false));
+    }
+
+    @Test
+    void theCallsOfANodeThatFallsSilentOrDiesGoToAnother() {
+        openStreams();
+        nodes.get(0).script = line -> null;
+        nodes.get(1).script = line -> {
+            nodes.get(1).close();
+            return null;
+        };
+        transferAll("k", 300);
+        assertThat(nodes).allMatch(node -> !node.lines.isEmpty());
+    }
+
+    @Test
+    void onlyARecordedRefusalIsOne() {
+        openStreams();
+        Map<String, String> results = Map.of("poor", failed(402, "insufficient_funds"), "revoked",
+                failed(401, "unauthorized"));
+        nodes.forEach(node -> node.script = line -> results.get(key(line)));
+        assertThat(client.transfer("poor", TRANSFER).join())
+                .isEqualTo(new Outcome.Refused<>(new Problem(402, "insufficient_funds", "")));
+        assertThat(client.transfer("revoked", TRANSFER).join())
+                .isEqualTo(new Outcome.Unknown<>(new Problem(401, "unauthorized", "")));
+        assertThat(nodes).allMatch(node -> node.lines.stream().anyMatch(line -> key(line).equals("revoked")));
+    }
+
+    @Test
+    void aCallGoesToItsLeaderAndPastItIfThatCannotAnswer() {
+        for (int i = 0; i < 3; i++) {
+            nodes.get(i).slots = "[{\"from\":%d,\"to\":%d,\"shard\":%d}]".formatted(6000 * i, 6000 * (i + 1), i);
+        }
+        openStreams();
+        transferAll("k", 300);
+        assertThat(nodes.get(1).lines).extracting(StreamsTest::key).containsAll(IntStream.range(0, 300)
+                .mapToObj(i -> "k" + i).filter(key -> Targets.key(key) / 6000 == 1).toList());
+        nodes.get(1).script = line -> failed(503, "unavailable");
+        transferAll("again", 300);
+    }
+
+    @Test
+    void theLeaderOfAnOnlyShardDoesNotGetEveryCall() {
+        nodes.get(0).slots = "[{\"from\":0,\"to\":16384,\"shard\":0}]";
+        openStreams();
+        transferAll("k", 600);
+        assertThat(nodes).allMatch(node -> node.lines.size() >= 20);
+    }
+
+    @Test
+    void aCallbackMayReadAndANotificationIsSigned() {
+        openStreams();
+        nodes.forEach(node -> node.script = line -> switch (line.path("path").asString()) {
+            case "/v1/transfers" -> applied(key(line));
+            case "/v1/notifications" -> "{\"status\":200,\"body\":{\"status\":\"applied\"}}";
+            default -> failed(404, "account_not_found");
+        });
+        assertThat(client.transfer("k", TRANSFER).thenApply(outcome -> client.account("a")).join()).isEmpty();
+        client.report(Notification.succeeded("evt_\"é\n", "pay_1")).join().orThrow();
+        JsonNode line = nodes.stream().flatMap(node -> node.lines.stream()).filter(it -> it.has("headers")).findAny()
+                .orElseThrow();
+        assertThat(line.get("headers")).isEqualTo(Json.MAPPER.valueToTree(new WebhookSigner(SECRET).headers(
+                line.at("/headers/webhook-id").asString(), Long.parseLong(line.at("/headers/webhook-timestamp").asString()),
+                line.get("body").asString().getBytes(UTF_8))));
+    }
+
+    @Test
+    void aGatewayThatHoldsAnswersBackGetsBatches() throws IOException {
+        CountDownLatch asked = new CountDownLatch(1);
+        try (var gateway = new FakeNode(HttpServer.create(),
+                (batch, exchange) -> FakeNode.sendResults(exchange, batch, FakeNode::applied), exchange -> {
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().flush();
+                    asked.countDown();
+                    exchange.getRequestBody().readAllBytes();
+                })) {
+            LedgerClient behind = LedgerClient.builder(List.of(gateway.url()), "secret")
+                    .attemptTimeout(Duration.ofSeconds(20)).timeout(Duration.ofSeconds(15)).build();
+            for (int after = 0; after < 10; after += asked.getCount() == 0 ? 1 : 0) {
+                assertThat(behind.transfer("k", TRANSFER).join().orThrow()).extracting(Transfer::id).isEqualTo("k");
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package org.payledger.tools.bench;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.LedgerException;
+import org.payledger.client.Outcome;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Notification;
+import org.payledger.client.model.Problem;
+import org.payledger.tools.load.Response;
+import org.payledger.tools.processor.model.Event;
+import org.payledger.tools.processor.model.Fact;
+
+/**
+ * Makes one call of the Java client for each request. The client does not tell of its own retries, so any first answer
+ * may be a replay.
+ *
+ * @param minimal asks for only the id of each payment
+ */
+record ClientSender(LedgerClient client, Executor loop, boolean minimal) implements Sender {
+    @Override
+    public void open(NewAccount account, Consumer<Answer> done) {
+        write(client.createAccount(account), 201, Body::of, done);
+    }
+
+    @Override
+    public void pay(String key, NewPayment payment, Consumer<Answer> done) {
+        if (minimal) write(client.payForId(key, payment), 201, Body::ofId, done);
+        else write(client.pay(key, payment), 201, Body::of, done);
+    }
+
+    @Override
+    public void transfer(String key, NewTransfer transfer, Consumer<Answer> done) {
+        write(client.transfer(key, transfer), 201, Body::of, done);
+    }
+
+    @Override
+    public void announce(Event event, Consumer<Answer> done) {
+        Fact fact = event.fact();
+        Fact.Part part = fact.kind().part();
+        write(client.report(new Notification(event.id(), fact.kind().wireName(), event.charge().payment(), null,
+                part == Fact.Part.REFUND ? fact.subject() : null, part == Fact.Part.DISPUTE ? fact.subject() : null,
+                part == Fact.Part.PAYMENT ? null : fact.amount())), 200, _ -> Body.NONE, done);
+    }
+
+    @Override
+    public void readAccount(String id, Consumer<Answer> done) {
+        read(client.accountAsync(id), Body::of, done);
+    }
+
+    @Override
+    public void readPayment(String id, Consumer<Answer> done) {
+        read(client.paymentAsync(id), Body::of, done);
+    }
+
+    @Override
+    public void readPaymentByKey(String key, Consumer<Answer> done) {
+        read(client.paymentByKeyAsync(key), Body::of, done);
+    }
+
+    @Override
+    public void withNextBatch(Runnable read) {
+        read.run();
+    }
+
+    @Override
+    public long resends() {
+        return 0;
+    }
+
+    private <T> void write(CompletableFuture<Outcome<T>> call, int success, Function<T, Body> body,
+            Consumer<Answer> done) {
+        call.thenAcceptAsync(outcome -> done.accept(switch (outcome) {
+            case Outcome.Applied<T>(T value, boolean replayed) -> new Answer(success, replayed, true, 0, body.apply(value));
+            case Outcome.Refused<T>(Problem problem) -> failed(problem);
+            case Outcome.Unknown<T>(Problem problem) -> failed(problem);
+        }), loop);
+    }
+
+    private <T> void read(CompletableFuture<Optional<T>> call, Function<T, Body> body, Consumer<Answer> done) {
+        call.whenCompleteAsync((found, failure) -> {
+            if (failure == null) {
+                done.accept(new Answer(found.isPresent() ? 200 : 404, false, true, 0, found.map(body).orElse(Body.NONE)));
+            } else {
+                done.accept(failed(failure.getCause() instanceof LedgerException refusal
+                        ? refusal.problem()
+                        : new Problem(Answer.UNREADABLE, "unreadable_answer", failure.toString())));
+            }
+        }, loop);
+    }
+
+    private static Answer failed(Problem problem) {
+        Body body = new Body();
+        body.detail = problem.toString();
+        return new Answer(problem.status() == 0 ? Response.NO_ANSWER : problem.status(), false, true, 0, body);
+    }
+}
