@@ -43,10 +43,12 @@ record AnswerLine(long id, int status, boolean replayed, byte[] body) {
     private static AnswerLine read(byte[] bytes, int from, int end) throws ProtocolException {
         int at = skip(ID, bytes, from, end);
         long id = 0;
-        for (; Character.isDigit(bytes[at]); at++) id = 10 * id + bytes[at] - '0';
+        for (; Character.isDigit(bytes[at]); at++)
+            id = 10 * id + bytes[at] - '0';
         at = skip(STATUS, bytes, at, end);
         int status = 0;
-        for (; Character.isDigit(bytes[at]); at++) status = 10 * status + bytes[at] - '0';
+        for (; Character.isDigit(bytes[at]); at++)
+            status = 10 * status + bytes[at] - '0';
         boolean replayed = has(REPLAYED, bytes, at, end);
         at = skip(replayed ? REPLAYED : NEW, bytes, at, end);
         return new AnswerLine(id, status, replayed, Arrays.copyOfRange(bytes, at, end - 1));

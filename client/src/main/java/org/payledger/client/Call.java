@@ -1,14 +1,14 @@
 package org.payledger.client;
 
-import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
 import tools.jackson.databind.JsonNode;
 

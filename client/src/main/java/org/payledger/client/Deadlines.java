@@ -56,7 +56,8 @@ final class Deadlines {
         for (Call<?> call : calls) {
             long left = call.deadlineNanos - nowNanos;
             if (left > 0) shortest = Math.min(shortest, left);
-            else transport.execute(call::expire);
+            else
+                transport.execute(call::expire);
         }
         if (shortest < Long.MAX_VALUE) wakeBy(nowNanos + shortest);
     }

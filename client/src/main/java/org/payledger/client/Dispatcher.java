@@ -1,6 +1,5 @@
 package org.payledger.client;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,7 +80,8 @@ final class Dispatcher {
         });
     }
 
-    <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout, Function<JsonNode, T> parser) {
+    <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout,
+            Function<JsonNode, T> parser) {
         if (signer == null) throw new IllegalStateException("build the client with a webhook secret");
         byte[] json = Json.MAPPER.writeValueAsBytes(notification);
         String key = notification.paymentKey();
@@ -89,7 +90,8 @@ final class Dispatcher {
                 call -> new Batched(call, target, () -> {}, notifications, json, "status") {
                     @Override
                     void writeFields(ByteArrayOutputStream line) {
-                        writeFieldsOf(new Signed("/v1/notifications", sign(signer, json), new String(json, UTF_8)), line);
+                        writeFieldsOf(new Signed("/v1/notifications", sign(signer, json), new String(json, UTF_8)),
+                                line);
                     }
                 });
     }
@@ -115,7 +117,8 @@ final class Dispatcher {
 
     private static Map<String, String> sign(@Nullable WebhookSigner signer, byte[] body) {
         return Objects.requireNonNull(signer).headers(
-                "msg_" + Long.toHexString(ThreadLocalRandom.current().nextLong()), Instant.now().getEpochSecond(), body);
+                "msg_" + Long.toHexString(ThreadLocalRandom.current().nextLong()), Instant.now().getEpochSecond(),
+                body);
     }
 
     private static void writeFieldsOf(Object value, ByteArrayOutputStream line) {
@@ -127,7 +130,8 @@ final class Dispatcher {
     private void sendWaitingReads() {
         for (LookUp read = takeRead(); read != null; read = takeRead()) {
             if (read.call.outcome().isDone() || read.joinStream()) endRead();
-            else read.attempt();
+            else
+                read.attempt();
         }
     }
 

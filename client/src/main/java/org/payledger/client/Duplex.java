@@ -60,7 +60,8 @@ final class Duplex {
         }
         in = new BufferedInputStream(layer.getInputStream(), BUFFER_BYTES);
         out = new BufferedOutputStream(layer.getOutputStream(), 2 * BUFFER_BYTES);
-        out.write(("POST " + url.getRawPath() + " HTTP/1.1\r\nHost: " + url.getHost() + ":" + port + "\r\nAuthorization: "
+        out.write(("POST " + url.getRawPath() + " HTTP/1.1\r\nHost: " + url.getHost() + ":" + port
+                + "\r\nAuthorization: "
                 + authorization + "\r\nContent-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n\r\n")
                 .getBytes(ISO_8859_1));
     }

@@ -1,6 +1,5 @@
 package org.payledger.client;
 
-import org.payledger.client.Dispatcher.Write;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.Dispatcher.Write;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.ApiKey;
 import org.payledger.client.model.Balance;
@@ -103,7 +103,7 @@ public final class LedgerClient {
      */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account, Runnable whenResent) {
         return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), false, timeout,
- as(Account.class), whenResent);
+                as(Account.class), whenResent);
     }
 
     public CompletableFuture<Outcome<Payment>> pay(String key, NewPayment payment) {
@@ -214,7 +214,8 @@ public final class LedgerClient {
     }
 
     public Optional<Transaction> transaction(String id) {
-        return await(ask(Query.of("/v1/transactions/%s", id), Targets.id(id), "transaction_not_found", Transaction.class));
+        return await(
+                ask(Query.of("/v1/transactions/%s", id), Targets.id(id), "transaction_not_found", Transaction.class));
     }
 
     public Optional<Hold> hold(String id) {
@@ -335,7 +336,8 @@ public final class LedgerClient {
 
     /** With no key, there is no earlier call to allow for: a rejection is final unless an attempt may have had effect. */
     private static JsonNode orThrow(Outcome<JsonNode> outcome, boolean withoutEffect) {
-        if (withoutEffect && outcome instanceof Outcome.Unknown<JsonNode> unknown && unknown.lastProblem().isRejection()) {
+        if (withoutEffect && outcome instanceof Outcome.Unknown<JsonNode> unknown
+                && unknown.lastProblem().isRejection()) {
             throw new LedgerException(unknown.lastProblem(), false);
         }
         return outcome.orThrow();

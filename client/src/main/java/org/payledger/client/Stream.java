@@ -143,7 +143,8 @@ final class Stream {
             for (Iterator<Sent> oldest = unanswered.values().iterator(); oldest.hasNext();) {
                 Sent sent = oldest.next();
                 if (!sent.written || nowNanos - sent.writtenNanos < transport.attemptNanos(0)) break;
-                if (nowNanos - sent.writtenNanos < transport.attemptNanos(sent.errand.call.unsettledAttempts())) continue;
+                if (nowNanos - sent.writtenNanos < transport.attemptNanos(sent.errand.call.unsettledAttempts()))
+                    continue;
                 oldest.remove();
                 expired.add(sent);
             }
@@ -196,7 +197,8 @@ final class Stream {
     private static void settle(Sent sent, Reply reply) {
         boolean refused = !reply.succeeded() && sent.errand.isRefusal(reply);
         if (sent.superseded) sent.errand.call.conclude(reply, refused);
-        else sent.errand.settle(reply, refused);
+        else
+            sent.errand.settle(reply, refused);
     }
 
     private interface Work {
@@ -234,7 +236,8 @@ final class Stream {
 
     /** Returns how long after the last packet the next may leave. */
     private synchronized long awaitCalls() throws InterruptedException {
-        while (unwritten.isEmpty() && !closed) wait();
+        while (unwritten.isEmpty() && !closed)
+            wait();
         return unwritten.size() == unanswered.size() || unwritten.size() >= MOST_IN_PACKET ? 0 : gapNanos;
     }
 
@@ -245,7 +248,8 @@ final class Stream {
             sent.written = true;
             sent.writtenNanos = nowNanos;
             if (sent.errand.call.outcome().isDone()) unanswered.remove(sent.id);
-            else packet.add(sent);
+            else
+                packet.add(sent);
         }
         load = unanswered.size();
         return packet;
@@ -258,7 +262,8 @@ final class Stream {
             if (length == buffer.length) buffer = Arrays.copyOf(buffer, 2 * length);
             length += socket.read(buffer, length);
             int end = length;
-            while (end > 0 && buffer[end - 1] != '\n') end--;
+            while (end > 0 && buffer[end - 1] != '\n')
+                end--;
             if (end > 0) receive(AnswerLine.readAll(buffer, end));
             length -= end;
             System.arraycopy(buffer, end, buffer, 0, length);

@@ -70,7 +70,8 @@ final class Streams {
         List<URI> order = new ArrayList<>(nodes);
         Collections.shuffle(order);
         urls = order.size();
-        for (int i = 0; i < Math.max(MOST, urls); i++) lanes.add(new Lane(order.get(i % urls)));
+        for (int i = 0; i < Math.max(MOST, urls); i++)
+            lanes.add(new Lane(order.get(i % urls)));
     }
 
     /** Has a task run whenever there is a stream after there was none. */
@@ -111,7 +112,8 @@ final class Streams {
 
     private static long cost(Stream stream, Errand errand) {
         if (stream.isClosed() || errand.call.rejectedBy().contains(stream.node)) return REJECTED;
-        return stream.load() + (stream.isSilent() ? SILENT : 0) + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
+        return stream.load() + (stream.isSilent() ? SILENT : 0)
+                + (stream.node.equals(errand.lastNode()) ? FAILED_LAST : 0);
     }
 
     private void tick() {

@@ -111,7 +111,8 @@ final class Transport {
     }
 
     private CompletableFuture<Reply> send(URI node, String path, Request request, int failedAttempts) {
-        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request.http().copy().uri(locate(node, path)).build(),
+        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(
+                request.http().copy().uri(locate(node, path)).build(),
                 HttpResponse.BodyHandlers.ofByteArray());
         // HttpRequest's own timeout ends with the headers, and a node can stall after them.
         Future<?> timeout = after(Duration.ofNanos(attemptNanos(failedAttempts)),

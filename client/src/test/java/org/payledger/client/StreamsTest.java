@@ -49,7 +49,8 @@ class StreamsTest {
 
     private void transferAll(String prefix, int count) {
         var outcomes = IntStream.range(0, count).mapToObj(i -> client.transfer(prefix + i, TRANSFER)).toList();
-        for (int i = 0; i < count; i++) assertThat(outcomes.get(i).join().orThrow().id()).isEqualTo(prefix + i);
+        for (int i = 0; i < count; i++)
+            assertThat(outcomes.get(i).join().orThrow().id()).isEqualTo(prefix + i);
     }
 
     private static String key(JsonNode line) {
@@ -124,7 +125,8 @@ class StreamsTest {
         JsonNode line = nodes.stream().flatMap(node -> node.lines.stream()).filter(it -> it.has("headers")).findAny()
                 .orElseThrow();
         assertThat(line.get("headers")).isEqualTo(Json.MAPPER.valueToTree(new WebhookSigner(SECRET).headers(
-                line.at("/headers/webhook-id").asString(), Long.parseLong(line.at("/headers/webhook-timestamp").asString()),
+                line.at("/headers/webhook-id").asString(),
+                Long.parseLong(line.at("/headers/webhook-timestamp").asString()),
                 line.get("body").asString().getBytes(UTF_8))));
     }
 

@@ -11,7 +11,8 @@ import org.payledger.ledger.model.SlotMap;
 /** The client has its own copy of the ledger's hashes. Only this module sees both. */
 class TargetsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"order-1001", "6f1c2a9e-3b7d-4c55-9a01-5e8d7c6b4a32", "{alice}order-1", "{}x", "{open", "é"})
+    @ValueSource(strings = {"order-1001", "6f1c2a9e-3b7d-4c55-9a01-5e8d7c6b4a32", "{alice}order-1", "{}x", "{open",
+            "é"})
     void theClientFindsTheSlotThatTheLedgerDoes(String text) {
         assertThat(Targets.key(text)).isEqualTo(KeyHash.of(Hashes.sha256(), text).slot());
         assertThat(Targets.account(text)).isEqualTo(SlotMap.slotOf(text));

@@ -1,6 +1,5 @@
 package org.payledger.server.process;
 
-import org.payledger.server.cluster.LeaderRoutes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -43,6 +42,7 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClockAlarms;
 import org.payledger.server.cluster.ClusterApi;
 import org.payledger.server.cluster.FirstShardTrouble;
+import org.payledger.server.cluster.LeaderRoutes;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.NodeConfig;

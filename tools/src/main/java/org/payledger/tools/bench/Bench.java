@@ -1,7 +1,5 @@
 package org.payledger.tools.bench;
 
-import org.payledger.client.model.NewAccount;
-import org.payledger.client.LedgerClient;
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -17,6 +15,8 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.model.NewAccount;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Progress;
 import org.payledger.tools.load.LoadClient;
@@ -50,7 +50,8 @@ final class Bench implements AutoCloseable {
      * @param shared others write to the cluster too
      * @param run the name under which a team shares its merchants
      */
-    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, Notifications signer, int threads, List<ProcessHandle> servers,
+    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, Notifications signer, int threads,
+            List<ProcessHandle> servers,
             boolean shared, @Nullable String run,
             PrintWriter progress) {
         this.workload = workload;
@@ -99,7 +100,8 @@ final class Bench implements AutoCloseable {
                 account -> merchantsToo ? !population.isBuiltIn(account) : population.isCustomer(account),
                 (sender, account, done) -> {
                     NewAccount definition = population.isCustomer(account)
-                            ? NewAccount.customer(population.id(account), workload.currency(), population.opening(account))
+                            ? NewAccount.customer(population.id(account), workload.currency(),
+                                    population.opening(account))
                             : NewAccount.merchant(population.id(account), workload.currency());
                     sender.open(definition, answer -> {
                         if (answer.status() != 201 || !answer.body().id.equals(definition.id())) {

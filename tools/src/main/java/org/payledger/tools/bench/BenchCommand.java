@@ -68,7 +68,8 @@ public final class BenchCommand implements Callable<Integer> {
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
                                 load.pipeline),
-                        target.client(), new Notifications(target.webhookSecret()), load.threads(), target.servers(), shared, run,
+                        target.client(), new Notifications(target.webhookSecret()), load.threads(), target.servers(),
+                        shared, run,
                         output.err())) {
             bench.openAccounts(generator == 0);
             Team team = null;

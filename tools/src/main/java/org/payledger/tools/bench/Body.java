@@ -1,10 +1,12 @@
 package org.payledger.tools.bench;
 
-import org.payledger.client.model.Account;
-import org.payledger.client.model.Transfer;
-import java.util.Locale;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import org.payledger.client.model.Account;
+import org.payledger.client.model.Transfer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -60,7 +62,7 @@ final class Body {
         body.from = payment.customer();
         body.to = payment.merchant();
         body.currency = payment.currency();
-        body.created = payment.created().getEpochSecond() + " s " + payment.created().getNano() + " ns";
+        body.created = Long.toString(ChronoUnit.MICROS.between(Instant.EPOCH, payment.created()));
         body.amount = payment.amount();
         body.fee = payment.fee();
         body.refunded = payment.amountRefunded();

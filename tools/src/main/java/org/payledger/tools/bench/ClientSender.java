@@ -32,7 +32,8 @@ record ClientSender(LedgerClient client, Executor loop, boolean minimal) impleme
     @Override
     public void pay(String key, NewPayment payment, Consumer<Answer> done) {
         if (minimal) write(client.payForId(key, payment), 201, Body::ofId, done);
-        else write(client.pay(key, payment), 201, Body::of, done);
+        else
+            write(client.pay(key, payment), 201, Body::of, done);
     }
 
     @Override
@@ -77,7 +78,8 @@ record ClientSender(LedgerClient client, Executor loop, boolean minimal) impleme
     private <T> void write(CompletableFuture<Outcome<T>> call, int success, Function<T, Body> body,
             Consumer<Answer> done) {
         call.thenAcceptAsync(outcome -> done.accept(switch (outcome) {
-            case Outcome.Applied<T>(T value, boolean replayed) -> new Answer(success, replayed, true, 0, body.apply(value));
+            case Outcome.Applied<T>(T value, boolean replayed) ->
+                new Answer(success, replayed, true, 0, body.apply(value));
             case Outcome.Refused<T>(Problem problem) -> failed(problem);
             case Outcome.Unknown<T>(Problem problem) -> failed(problem);
         }), loop);
@@ -86,7 +88,8 @@ record ClientSender(LedgerClient client, Executor loop, boolean minimal) impleme
     private <T> void read(CompletableFuture<Optional<T>> call, Function<T, Body> body, Consumer<Answer> done) {
         call.whenCompleteAsync((found, failure) -> {
             if (failure == null) {
-                done.accept(new Answer(found.isPresent() ? 200 : 404, false, true, 0, found.map(body).orElse(Body.NONE)));
+                done.accept(
+                        new Answer(found.isPresent() ? 200 : 404, false, true, 0, found.map(body).orElse(Body.NONE)));
             } else {
                 done.accept(failed(failure.getCause() instanceof LedgerException refusal
                         ? refusal.problem()

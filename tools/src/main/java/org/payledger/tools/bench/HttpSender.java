@@ -1,12 +1,9 @@
 package org.payledger.tools.bench;
 
-import java.net.URLEncoder;
-import org.payledger.client.model.NewAccount;
-import org.payledger.client.model.NewPayment;
-import org.payledger.client.model.NewTransfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +11,9 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewTransfer;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;

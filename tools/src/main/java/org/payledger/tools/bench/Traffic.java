@@ -1,14 +1,13 @@
 package org.payledger.tools.bench;
 
-import org.payledger.client.model.NewPayment;
-import org.payledger.client.model.NewTransfer;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.NewTransfer;
 import org.payledger.tools.processor.model.Charge;
 import org.payledger.tools.processor.model.Event;
 import org.payledger.tools.processor.model.Fates;
@@ -221,7 +220,8 @@ final class Traffic {
             meter.answered(Kind.LOOK_UP, dueNanos);
         };
         if (random.nextBoolean()) sender.readPayment(payment.id, check);
-        else sender.readPaymentByKey(payment.key, check);
+        else
+            sender.readPaymentByKey(payment.key, check);
     }
 
     private void read(Kind kind, int account, long dueNanos) {

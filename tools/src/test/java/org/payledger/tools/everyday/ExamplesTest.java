@@ -3,11 +3,24 @@ package org.payledger.tools.everyday;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.payledger.client.LedgerClient;
+import org.payledger.client.WebhookSigner;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.Payment;
+import org.payledger.tools.cli.HttpClients;
 import org.payledger.tools.cluster.TestCluster;
 
 /** Runs each example twice, as its comment says to. It must pay once. */
@@ -29,6 +42,61 @@ record ExamplesTest(TestCluster cluster) {
         // This takes the balance to 2^53 + 1, which no double holds.
         cluster.run("transfer", "funding:USD", "node-shop", "9007199254738568", "USD");
         assertThat(run(command)).contains("already paid pay_", "balance 9007199254740993");
+    }
+
+    @Test
+    void nodeOnAStream() throws Exception {
+        String[] command = {Programs.find("node").toString(), "../examples/stream.mjs", "300"};
+        assertThat(run(command)).contains("300 payments, 0 of them already paid", "balance 29100");
+        assertThat(run(command)).contains("300 payments, 300 of them already paid", "balance 29100");
+    }
+
+    @Test
+    void haproxyPassesOnSignedNotificationsAndNoOthers() throws Exception {
+        LedgerClient ledger = LedgerClient.builder(cluster.nodes().urls(), cluster.nodes().apiKey()).build();
+        ledger.createAccount(NewAccount.customer("proxy-customer", "USD", 100)).join().orThrow();
+        ledger.createAccount(NewAccount.merchant("proxy-shop", "USD")).join().orThrow();
+        String payment = ledger.payForId("proxy-order", new NewPayment("proxy-customer", "proxy-shop", 100, 0, "USD"))
+                .join().orThrow();
+        byte[] body = ("{\n\t\"id\": \"evt_proxy\", \"type\": \"payment.succeeded\", \"payment\": \"" + payment + "\"}")
+                .getBytes(UTF_8);
+        String address;
+        try (var free = new ServerSocket(0)) {
+            address = "127.0.0.1:" + free.getLocalPort();
+        }
+        var builder = new ProcessBuilder(Programs.find("haproxy").toString(), "-f", "haproxy.cfg")
+                .directory(new File("../examples/haproxy")).redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        String node = cluster.nodes().urls().getFirst().getAuthority();
+        builder.environment().putAll(Map.of("LISTEN", address, "NODE_1", node, "NODE_2", node, "NODE_3", node,
+                "PAYLEDGER_API_KEY", cluster.nodes().apiKey()));
+        Process proxy = builder.start();
+        try {
+            var signer = new WebhookSigner(cluster.nodes().webhookSecret());
+            long now = Instant.now().getEpochSecond();
+            assertThat(notify(proxy, address, signer.headers("msg", now, new byte[1]), body)).isEqualTo(401);
+            assertThat(ledger.payment(payment).orElseThrow().status()).isEqualTo(Payment.Status.PENDING);
+            assertThat(notify(proxy, address, signer.headers("msg", now, body), body)).isEqualTo(200);
+            assertThat(ledger.payment(payment).orElseThrow().status()).isEqualTo(Payment.Status.SUCCEEDED);
+        } finally {
+            proxy.destroyForcibly();
+        }
+    }
+
+    /** Sends again until the proxy has started and opened a stream, as a processor would. */
+    private static int notify(Process proxy, String address, Map<String, String> headers, byte[] body)
+            throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/notifications"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        headers.forEach(request::header);
+        try (HttpClient http = HttpClients.direct(null)) {
+            for (int attempt = 0; attempt < 300 && proxy.isAlive(); attempt++, Thread.sleep(100)) {
+                int status = http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+                        .thenApply(HttpResponse::statusCode).exceptionally(_ -> 503).join();
+                if (status != 503) return status;
+            }
+        }
+        throw new IOException("HAProxy gave no answer");
     }
 
     @Test

@@ -1,0 +1,124 @@
+// Makes many payments at once, with one call for each. They share packets on one stream to each node.
+// Running it again pays nothing more. Node 18 or later.
+//   PAYLEDGER_URL=http://127.0.0.1:7400 PAYLEDGER_API_KEY=... node examples/stream.mjs [payments] [name]
+// For TLS with the cluster's own authority, set NODE_EXTRA_CA_CERTS=ca.pem.
+
+import http from 'node:http';
+import https from 'node:https';
+import { createInterface } from 'node:readline';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+const PACKET_MS = 1;
+const SILENCE_MS = 4000;
+const AT_ONCE = 4000;
+
+/** One connection to one node. An answer of undefined means that the connection was lost. */
+class Stream {
+  #waiting = new Map();
+  #unsent = [];
+  #lastId = 0;
+  #request;
+  #silence = setTimeout(() => this.#waiting.size && this.close(), SILENCE_MS).unref();
+  closed = false;
+
+  constructor(url) {
+    this.#request = (url.startsWith('https:') ? https : http).request(`${url}/v1/stream`, {
+      method: 'POST',
+      agent: false,
+      headers: { authorization: `Bearer ${process.env.PAYLEDGER_API_KEY}`, prefer: 'return=minimal' },
+    });
+    this.#request.setNoDelay(true);
+    this.#request.on('error', () => this.close()).on('close', () => this.close());
+    this.#request.on('response', response => {
+      if (response.statusCode !== 200) return this.close();
+      response.on('end', () => this.close());
+      createInterface({ input: response }).on('line', line => this.#receive(line)).on('error', () => this.close());
+    });
+  }
+
+  send(call) {
+    const id = ++this.#lastId;
+    if (this.#waiting.size === 0) this.#silence.refresh();
+    if (this.#unsent.push(JSON.stringify({ id, ...call })) === 1) setTimeout(() => this.#flush(), PACKET_MS);
+    return new Promise(resolve => this.#waiting.set(id, resolve));
+  }
+
+  close() {
+    this.closed = true;
+    this.#request.destroy();
+    this.#waiting.forEach(resolve => resolve(undefined));
+    this.#waiting.clear();
+  }
+
+  #flush() {
+    if (!this.closed) this.#request.write(`${this.#unsent.splice(0).join('\n')}\n`);
+  }
+
+  #receive(line) {
+    try {
+      const answer = JSON.parse(line);
+      this.#silence.refresh();
+      this.#waiting.get(answer.id)?.(answer);
+      this.#waiting.delete(answer.id);
+    } catch {
+      this.close();
+    }
+  }
+}
+
+const nodes = process.env.PAYLEDGER_URL.split(',').map(url => ({ url: url.replace(/\/+$/, ''), restUntil: 0 }));
+let turn = 0;
+
+/** Takes the nodes in turn, and passes over one that has just failed. */
+function nextNode() {
+  for (let tried = 1; ; tried++) {
+    const node = nodes[turn++ % nodes.length];
+    if (node.restUntil > Date.now() && tried <= nodes.length) continue;
+    if (node.stream?.closed ?? true) node.stream = new Stream(node.url);
+    return node;
+  }
+}
+
+// The refusals of a payment that the ledger records under its key. After any other error, the key may have paid.
+const recorded = new Set(['insufficient_funds', 'account_not_found', 'currency_mismatch', 'wrong_account_kind',
+  'idempotency_key_expired']);
+
+/** Sends the same call until a node gives a final answer. */
+async function call(request) {
+  let problem = 'no answer';
+  for (let attempt = 0; attempt < 12; attempt++) {
+    const node = nextNode();
+    const answer = await node.stream.send(request);
+    if (answer?.status < 300 && answer.body?.id) return { ...answer.body, replayed: answer.replayed };
+    if (answer?.body?.code) problem = `${answer.body.code}: ${answer.body.detail}`;
+    else node.restUntil = Date.now() + 2000;
+    if (recorded.has(answer?.body?.code)) throw new Error(`refused: ${problem}`);
+    await sleep(Math.random() * Math.min(2000, 20 * 2 ** attempt));
+  }
+  throw new Error(`unknown (${problem}): the key may have paid, so send it again later with the same key`);
+}
+
+const payments = Number(process.argv[2] ?? 1000);
+const name = process.argv[3] ?? 'stream';
+const customers = Array.from({ length: 100 }, (_, i) => `${name}-customer-${i}`);
+const merchant = `${name}-shop`;
+
+await Promise.all([
+  ...customers.map(id => ({ id, kind: 'customer', currency: 'USD', opening_balance: 1_000_000_000 })),
+  { id: merchant, kind: 'merchant', currency: 'USD' },
+].map(body => call({ path: '/v1/accounts', body })));
+
+let order = 0;
+let replayed = 0;
+await Promise.all(Array.from({ length: AT_ONCE }, async () => {
+  while (order < payments) {
+    const body = { customer: customers[order % customers.length], merchant, amount: 100, fee: 3, currency: 'USD' };
+    // The key comes from the order, so it is the same after a crash.
+    const payment = await call({ path: '/v1/payments', key: `${name}-order-${order++}`, body });
+    if (payment.replayed) replayed++;
+  }
+}));
+console.log(`${payments} payments, ${replayed} of them already paid`);
+// JSON.parse rounds numbers above 2^53, so read the balance from its text.
+console.log(`balance ${BigInt((await call({ method: 'GET', path: `/v1/accounts/${merchant}` })).balance_text)}`);
+nodes.forEach(node => node.stream?.close());
