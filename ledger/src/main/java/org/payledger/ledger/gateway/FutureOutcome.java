@@ -2,11 +2,8 @@ package org.payledger.ledger.gateway;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.protocol.Reply;
 
 /** A submitter for callers that want a future and a whole record. */
 final class FutureOutcome extends CompletableFuture<Outcome<Recorded>> implements Submitter {
@@ -22,9 +19,8 @@ final class FutureOutcome extends CompletableFuture<Outcome<Recorded>> implement
     }
 
     @Override
-    public void paid(Order.Payment order, TransactionId id, long time) {
-        decided(new Outcome.Applied<>(new Reply.Paid(id.position(), time).recorded(id.shard(), id.keyPrefix(), order),
-                false));
+    public void paid(Receipt receipt) {
+        decided(new Outcome.Applied<>(receipt.recorded(), false));
     }
 
     @Override

@@ -92,13 +92,16 @@ public final class Gateway {
      */
     public CompletableFuture<Outcome<Recorded>> submit(String key, Order order, BooleanSupplier wanted) {
         FutureOutcome outcome = new FutureOutcome(wanted);
-        submit(key, order, outcome);
+        keyed.submit(key, order, outcome, false);
         return outcome;
     }
 
-    /** The same with no future, for callers that have many orders in flight. The submitter is never called inline. */
+    /**
+     * The same with no future, for those that serve many callers. A retry joins the attempt that it repeats, so a caller
+     * who gives up too soon adds no work. The submitter is never called inline.
+     */
     public void submit(String key, Order order, Submitter submitter) {
-        keyed.submit(key, order, submitter);
+        keyed.submit(key, order, submitter, true);
     }
 
     public CompletableFuture<Delivery> notify(TransactionId payment, Fact fact) {

@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,8 @@ import org.payledger.ledger.protocol.ReplyReader;
  * {@link Submission} takes those two steps with no futures, and hands any other reply to the methods that have them.
  */
 final class KeyedRequests {
+    private static final int PLACES = 1 << 16;
+
     private final Calls calls;
     private final Errands errands;
     private final Invitations invitations;
@@ -45,6 +48,8 @@ final class KeyedRequests {
     private final Notices notices;
     private final MessageDigest sha256 = Hashes.sha256();
     private final Encoder scratch = new Encoder(256);
+    /** Where a retry finds its first attempt, by key. If another has taken its place, they meet on the key's shard. */
+    private @Nullable Submission[] underWay = {};
 
     KeyedRequests(Calls calls, Errands errands, Invitations invitations, LostIds lostIds, Notices notices) {
         this.lostIds = lostIds;
@@ -54,38 +59,65 @@ final class KeyedRequests {
         this.notices = notices;
     }
 
-    void submit(String text, Order order, Submitter submitter) {
-        new Submission(KeyHash.of(sha256, text), order, submitter).claim();
+    /** @param joins whether to share the fate of the same request, if that is under way here */
+    void submit(String text, Order order, Submitter submitter, boolean joins) {
+        KeyHash key = KeyHash.of(sha256, text);
+        Frames.ORDERS.write(scratch, order);
+        Submission submission = new Submission(key, scratch.take(), submitter);
+        if (joins) {
+            if (underWay.length == 0) underWay = new Submission[PLACES];
+            Submission first = underWay[submission.place()];
+            if (first != null && first.repeatedBy(submission)) {
+                submission.retries = first.retries;
+                first.retries = submission;
+                return;
+            }
+            underWay[submission.place()] = submission;
+        }
+        submission.claim(order, executor(key, order));
     }
 
-    /** One order on its way. */
-    private final class Submission implements Calls.Receiver {
-        private final KeyHash key;
-        private final Order order;
+    /** One order on its way. The young collector copies all that is in flight, so it is only this and its bytes. */
+    private final class Submission implements Calls.Receiver, Receipt {
+        private final int slot;
+        private final long keyHigh;
+        private final long keyLow;
         private final byte[] encoded;
         private final Submitter submitter;
+        /** A chain of the retries that have joined it, the latest first. */
+        private @Nullable Submission retries;
         private @Nullable Invitation invitation;
         private int executor;
         /** The shard whose reply is awaited. */
         private int shard;
         private boolean claimed;
-        private long claimTime;
+        /** That of the claim, and then that of the payment. */
+        private long time;
+        private long position;
 
-        Submission(KeyHash key, Order order, Submitter submitter) {
-            this.key = key;
-            this.order = order;
+        Submission(KeyHash key, byte[] encoded, Submitter submitter) {
+            slot = key.slot();
+            keyHigh = key.digest().high();
+            keyLow = key.digest().low();
+            this.encoded = encoded;
             this.submitter = submitter;
-            Frames.ORDERS.write(scratch, order);
-            encoded = scratch.take();
         }
 
-        void claim() {
+        int place() {
+            return (int) keyHigh & (PLACES - 1);
+        }
+
+        boolean repeatedBy(Submission other) {
+            return keyHigh == other.keyHigh && keyLow == other.keyLow && Arrays.equals(encoded, other.encoded);
+        }
+
+        void claim(Order order, int named) {
             Digest fingerprint = Fingerprints.of(sha256, encoded);
-            executor = executor(key, order);
-            shard = calls.shardOf(key.slot());
+            executor = named;
+            shard = calls.shardOf(slot);
             Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.START);
-            CommandWriter.claim(outbox.frame(), key.slot(), key.digest().high(), key.digest().low(), fingerprint.high(),
-                    fingerprint.low(), executor, encoded, 0, shard == executor ? encoded.length : 0);
+            CommandWriter.claim(outbox.frame(), slot, keyHigh, keyLow, fingerprint.high(), fingerprint.low(), executor,
+                    encoded, 0, shard == executor ? encoded.length : 0);
             outbox.await(this);
             invitation = invitations.consider(order, executor);
         }
@@ -93,57 +125,93 @@ final class KeyedRequests {
         @Override
         public void receive(ReplyReader.Kind kind, ReplyReader reply) {
             if (kind == ReplyReader.Kind.PAID) {
-                paid(reply.position(), reply.time());
+                position = reply.position();
+                time = reply.time();
+                close();
+                submitter.paid(this);
+                if (retries != null) replay(new Outcome.Applied<>(recorded(), true));
             } else if (kind == ReplyReader.Kind.CLAIMED && !claimed && invitation == null) {
                 claimed = true;
-                claimTime = reply.time();
+                time = reply.time();
                 shard = reply.shard();
                 Calls.Outbox outbox = calls.outbox(shard, ShardPort.Access.FINISH);
-                CommandWriter.execute(outbox.frame(), key.slot(), key.digest().high(), key.digest().low(), claimTime,
-                        encoded, 0, encoded.length, List.of());
+                CommandWriter.execute(outbox.frame(), slot, keyHigh, keyLow, time, encoded, 0, encoded.length,
+                        List.of());
                 outbox.await(this);
             } else {
-                completedFuture(inFull(reply.reply(), shard, key, order))
-                        .thenCompose(claimed ? this::afterExecute : this::afterClaim).thenApply(KeyedRequests::outcome)
-                        .whenComplete(this::end);
+                completedFuture(reply.reply()).thenCompose(claimed ? this::afterExecute : this::afterClaim)
+                        .thenApply(KeyedRequests::outcome).whenComplete(this::end);
             }
         }
 
         @Override
         public void fail(Throwable failure) {
-            closeInvitation();
-            submitter.failed(failure);
+            close();
+            for (Submission each = this; each != null; each = each.retries) {
+                each.submitter.failed(failure);
+            }
         }
 
-        private void paid(long position, long time) {
-            closeInvitation();
-            submitter.paid((Order.Payment) order, new TransactionId(shard, position, (int) time, key.prefix()), time);
+        @Override
+        public TransactionId id() {
+            return new TransactionId(shard, position, (int) time, KeyHash.prefix(slot, keyHigh));
+        }
+
+        @Override
+        public long time() {
+            return time;
+        }
+
+        @Override
+        public Order.Payment payment() {
+            return (Order.Payment) order();
         }
 
         private void end(Outcome<Recorded> outcome, @Nullable Throwable failure) {
             if (failure != null) {
                 fail(failure);
-            } else {
-                closeInvitation();
-                submitter.decided(outcome);
+                return;
+            }
+            close();
+            submitter.decided(outcome);
+            replay(switch (outcome) {
+                case Outcome.Applied<Recorded> applied -> new Outcome.Applied<>(applied.value(), true);
+                case Outcome.Refused<Recorded> refused -> new Outcome.Refused<>(refused.refusal(),
+                        refused.replayed() || refused.refusal().reason() != Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
+            });
+        }
+
+        private void replay(Outcome<Recorded> replayed) {
+            for (Submission retry = retries; retry != null; retry = retry.retries) {
+                retry.submitter.decided(replayed);
             }
         }
 
-        private void closeInvitation() {
+        private void close() {
+            if (underWay.length > 0 && equals(underWay[place()])) underWay[place()] = null;
             if (invitation != null) invitation.close();
+        }
+
+        private boolean isWanted() {
+            return (retries == null ? this : retries).submitter.isWaiting();
+        }
+
+        private Order order() {
+            return Frames.ORDERS.decode(encoded);
         }
 
         private CompletableFuture<Reply> afterClaim(Reply first) {
             return calls.follow(shard, first, owner -> calls.start(owner, claimAt(executor, owner == executor))
-                    .thenApply(reply -> inFull(reply, owner, key, order)), 0)
+                    .thenApply(reply -> inFull(reply, owner, key(), order())), 0)
                     .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                            ? execute(claim, order, invitation).thenCompose(executed -> renewIfNeeded(claim, executed))
+                            ? execute(claim, order(), invitation)
+                                    .thenCompose(executed -> renewIfNeeded(claim, executed))
                             : completedFuture(reply));
         }
 
         private CompletableFuture<Reply> afterExecute(Reply first) {
-            Reply.Claimed claim = new Reply.Claimed(shard, claimTime, false);
-            return errands.finish(completedFuture(first), sender(claim, order), submitter::isWaiting)
+            Reply.Claimed claim = new Reply.Claimed(shard, time, false);
+            return errands.finish(completedFuture(first), sender(claim, order()), this::isWanted)
                     .thenCompose(executed -> renewIfNeeded(claim, executed));
         }
 
@@ -151,23 +219,23 @@ final class KeyedRequests {
             if (executed instanceof Reply.Lost) return executeOnReplacement(claim);
             if (!(executed instanceof Reply.Lapsed)) return completedFuture(executed);
             Command renew = new Command.Renew(claimAt(claim.shard(), false), claim.time());
-            return calls.atOwner(key.slot(), owner -> calls.write(owner, renew)).thenCompose(
+            return calls.atOwner(key().slot(), owner -> calls.write(owner, renew)).thenCompose(
                     next -> next instanceof Reply.Claimed renewed
-                            ? execute(renewed, order, null)
+                            ? execute(renewed, order(), null)
                             : completedFuture(next));
         }
 
         /** The key stays bound to the order as it was sent, so that every retry of it is a replay. */
         private CompletableFuture<Reply> executeOnReplacement(Reply.Claimed claim) {
-            return lostIds.replacement(Objects.requireNonNull(order.subject())).thenCompose(subject -> {
-                Order amended = order.about(subject);
+            return lostIds.replacement(Objects.requireNonNull(order().subject())).thenCompose(subject -> {
+                Order amended = order().about(subject);
                 if (subject.shard() == claim.shard() || subject.position() == TransactionId.UNREACHED_POSITION) {
                     return execute(claim, amended, null);
                 }
                 Command redirect = new Command.Redirect(claimAt(subject.shard(), false), claim.time());
-                return calls.atOwner(key.slot(), owner -> calls.write(owner, redirect))
+                return calls.atOwner(key().slot(), owner -> calls.write(owner, redirect))
                         .thenCompose(next -> next instanceof Reply.Claimed redirected
-                                ? notices.handOver(claim.shard(), key, redirected)
+                                ? notices.handOver(claim.shard(), key(), redirected)
                                         .thenCompose(_ -> execute(redirected, amended, null))
                                 : completedFuture(next));
             });
@@ -176,21 +244,25 @@ final class KeyedRequests {
         private CompletableFuture<Reply> execute(Reply.Claimed claim, Order what, @Nullable Invitation invited) {
             if (claim.parked()) {
                 Reply.Claimed handedOver = new Reply.Claimed(claim.shard(), claim.time(), false);
-                return notices.handOver(key, claim).thenCompose(_ -> execute(handedOver, what, invited));
+                return notices.handOver(key(), claim).thenCompose(_ -> execute(handedOver, what, invited));
             }
             Function<List<Aid>, CompletableFuture<Reply>> send = sender(claim, what);
             return errands.finish(invited == null ? send.apply(List.of()) : invited.accompany(claim.shard(), send),
                     send,
-                    submitter::isWaiting);
+                    this::isWanted);
         }
 
         private Function<List<Aid>, CompletableFuture<Reply>> sender(Reply.Claimed claim, Order what) {
-            return aids -> calls.write(claim.shard(), new Command.Execute(key, claim.time(), what, List.of(), aids))
-                    .thenApply(reply -> inFull(reply, claim.shard(), key, what));
+            return aids -> calls.write(claim.shard(), new Command.Execute(key(), claim.time(), what, List.of(), aids))
+                    .thenApply(reply -> inFull(reply, claim.shard(), key(), what));
+        }
+
+        private KeyHash key() {
+            return new KeyHash(slot, new Digest(keyHigh, keyLow));
         }
 
         private Command.ClaimKey claimAt(int named, boolean withOrder) {
-            return new Command.ClaimKey(key, Fingerprints.of(sha256, encoded), named, withOrder ? order : null);
+            return new Command.ClaimKey(key(), Fingerprints.of(sha256, encoded), named, withOrder ? order() : null);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.payledger.ledger.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ public final class Ids {
     public static final String HOLD = "hold_";
     public static final String OTHER = "txn_";
 
-    private static final HexFormat HEX = HexFormat.of();
+    private static final byte[] HEX = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
     private static final int DIGITS = 32;
     private static final int KEYED_DIGITS = 48;
 
@@ -33,10 +34,28 @@ public final class Ids {
     }
 
     public String format(String prefix, TransactionId id) {
+        return new String(ascii(prefix, id), StandardCharsets.ISO_8859_1);
+    }
+
+    /** The bytes of {@link #format}. */
+    public byte[] ascii(String prefix, TransactionId id) {
+        int at = prefix.length();
+        boolean keyed = id.keyPrefix() != KeyHash.NO_PREFIX;
+        byte[] text = new byte[at + (keyed ? KEYED_DIGITS : DIGITS)];
+        for (int i = 0; i < at; i++) {
+            text[i] = (byte) prefix.charAt(i);
+        }
         long place = (long) id.shard() << 48 | id.position();
-        String text = prefix + HEX.toHexDigits(place)
-                + HEX.toHexDigits(tail(prefix, place, id.stamp(), id.keyPrefix()));
-        return id.keyPrefix() == KeyHash.NO_PREFIX ? text : text + HEX.toHexDigits(id.keyPrefix());
+        writeHex(text, at, place);
+        writeHex(text, at + DIGITS / 2, tail(prefix, place, id.stamp(), id.keyPrefix()));
+        if (keyed) writeHex(text, at + DIGITS, id.keyPrefix());
+        return text;
+    }
+
+    private static void writeHex(byte[] text, int at, long value) {
+        for (int i = 0; i < DIGITS / 2; i++) {
+            text[at + i] = HEX[(int) (value >>> (60 - 4 * i)) & 0xF];
+        }
     }
 
     /** The id, whatever its prefix, or null if this ledger did not issue it. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Receipt;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Fact;
@@ -90,21 +91,30 @@ final class Documents {
         json.writeStartObject().writeName(ID).writeString(id).writeEndObject();
     }
 
+    static void minimal(JsonGenerator json, Ids ids, Receipt receipt) {
+        startPayment(json, ids, receipt.id()).writeEndObject();
+    }
+
     static void payment(JsonGenerator json, Ids ids, Recorded recorded, PaymentView view) {
-        payment(json, ids.format(recorded), recorded.time(), PaymentTerms.of(recorded), metadataOf(recorded.cause()),
-                view);
+        endPayment(startPayment(json, ids, recorded.id()), recorded.time(), PaymentTerms.of(recorded),
+                metadataOf(recorded.cause()), view);
     }
 
     /** The same bytes as {@link #created} writes from the payment's record. */
-    static void newPayment(JsonGenerator json, String id, long time, Order.Payment order) {
-        payment(json, id, time, PaymentTerms.of(order), order.metadata(), PaymentView.NONE);
+    static void payment(JsonGenerator json, Ids ids, Receipt receipt) {
+        Order.Payment order = receipt.payment();
+        endPayment(startPayment(json, ids, receipt.id()), receipt.time(), PaymentTerms.of(order), order.metadata(),
+                PaymentView.NONE);
     }
 
-    private static void payment(JsonGenerator json, String id, long time, PaymentTerms terms, Metadata metadata,
+    private static JsonGenerator startPayment(JsonGenerator json, Ids ids, TransactionId id) {
+        byte[] text = ids.ascii(Ids.PAYMENT, id);
+        return json.writeStartObject().writeName(ID).writeRawUTF8String(text, 0, text.length);
+    }
+
+    private static void endPayment(JsonGenerator json, long time, PaymentTerms terms, Metadata metadata,
             PaymentView view) {
         PaymentTotals totals = view.totals();
-        json.writeStartObject();
-        json.writeName(ID).writeString(id);
         json.writeName(STATUS).writeString(switch (totals.status()) {
             case PENDING -> "pending";
             case FAILED -> "failed";

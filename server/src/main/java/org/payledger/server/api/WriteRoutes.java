@@ -1,8 +1,6 @@
 package org.payledger.server.api;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
@@ -21,8 +19,6 @@ final class WriteRoutes {
     private static final List<Orders> ORDERS = List.of(Orders.values());
 
     private final Traffic traffic;
-    @SuppressWarnings("ThreadLocalUsage") // A process may serve several ledgers, as tests do.
-    private final ThreadLocal<Map<String, Attempt>> underWay = ThreadLocal.withInitial(HashMap::new);
 
     WriteRoutes(Traffic traffic) {
         this.traffic = traffic;
@@ -91,13 +87,13 @@ final class WriteRoutes {
         Gateway gateway = answers.request.gateway();
         Order order = kind.read(body, id, gateway.ids());
         answers.hasPayments |= kind == Orders.PAYMENT;
-        Attempt attempt = new Attempt(key.text(), order, answers, item, traffic);
+        Attempt attempt = new Attempt(answers, item, kind == Orders.PAYMENT || kind == Orders.CAPTURE ? traffic : null);
         if (!key.ambiguous() && !Precedents.areNeeded(order)) {
-            attempt.start(underWay.get());
+            gateway.submit(key.text(), order, attempt);
             return;
         }
         key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), order))
-                .thenRun(() -> attempt.start(underWay.get())).exceptionally(failure -> {
+                .thenRun(() -> gateway.submit(key.text(), order, attempt)).exceptionally(failure -> {
                     attempt.failed(failure);
                     return null;
                 });

@@ -175,8 +175,9 @@ public final class Fields {
     }
 
     private static int indexOf(String[] names, int count, String name) {
+        int hash = name.hashCode();
         for (int i = 0; i < count; i++) {
-            if (names[i].equals(name)) return i;
+            if (names[i].hashCode() == hash && names[i].equals(name)) return i;
         }
         return -1;
     }

@@ -1,10 +1,7 @@
 package org.payledger.server.http;
 
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -26,6 +23,7 @@ public final class Json {
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .enable(TokenStreamFactory.Feature.INTERN_PROPERTY_NAMES)
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(Limits.JSON_DEPTH).build())
             .build();
@@ -36,27 +34,9 @@ public final class Json {
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
     }
 
-    /** The generator has its own buffer, so most documents arrive in one write and are copied just once. */
-    private static final class Output extends OutputStream {
-        private final List<byte[]> parts = new ArrayList<>(1);
-
-        @Override
-        public void write(byte[] bytes, int offset, int length) {
-            parts.add(Arrays.copyOfRange(bytes, offset, offset + length));
-        }
-
-        @Override
-        public void write(int oneByte) {
-            parts.add(new byte[]{(byte) oneByte});
-        }
-
-        byte[] bytes() {
-            if (parts.size() == 1) return parts.getFirst();
-            ByteBuffer whole = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
-            parts.forEach(whole::put);
-            return whole.array();
-        }
-    }
+    private static final int KEPT_BYTES = 1 << 20;
+    /** Each thread's buffer, while it is not in use. A document grows there, and is copied out once. */
+    private static final ThreadLocal<@Nullable ByteArrayOutputStream> BUFFERS = new ThreadLocal<>();
 
     private Json() {}
 
@@ -66,11 +46,15 @@ public final class Json {
     }
 
     public static byte[] bytes(Body body) {
-        Output output = new Output();
+        ByteArrayOutputStream kept = BUFFERS.get();
+        ByteArrayOutputStream output = kept == null ? new ByteArrayOutputStream() : kept;
+        BUFFERS.set(null);
+        output.reset();
         try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
             body.write(json);
         }
-        return output.bytes();
+        if (output.size() <= KEPT_BYTES) BUFFERS.set(output);
+        return output.toByteArray();
     }
 
     static JsonParser parser(byte[] bytes, int from, int length) {

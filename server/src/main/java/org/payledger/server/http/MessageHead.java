@@ -25,8 +25,8 @@ record MessageHead(HttpRequest head) implements Head {
 
     @Override
     public @Nullable String header(CharSequence name) {
+        if (!head.headers().contains(name)) return null;
         Iterator<? extends CharSequence> values = head.headers().valueCharSequenceIterator(name);
-        if (!values.hasNext()) return null;
         String value = values.next().toString();
         if (values.hasNext()) throw Problem.invalid("the header " + name + " is repeated");
         return value;
