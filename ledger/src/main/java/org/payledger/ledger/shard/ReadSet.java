@@ -32,6 +32,8 @@ import org.payledger.ledger.store.Table;
 final class ReadSet {
     private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
             Table.NOTICES};
+    /** Payments are applied in groups of this many accounts. */
+    private static final int GROUP = 64;
     private static final Codec<Claim> CLAIMS = Codec.of(Claim.class);
     private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
     private static final Codec<Sequel> SEQUELS = Codec.of(Sequel.class);
@@ -42,11 +44,14 @@ final class ReadSet {
     private final StoreReader store;
     private final boolean mayWait;
     private final Keys[] keys = new Keys[Table.values().length];
-    private final Keys single = new Keys();
+    /** Each payment's customer and merchant, in order. */
+    private final Keys parties = new Keys();
+    private final Keys few = new Keys();
     private final KeyedCommand keyed = new KeyedCommand();
     private final MessageDigest sha256 = Hashes.sha256();
     private byte[] key = new byte[64];
     private String currency = "";
+    private int nextParty;
     private boolean warm;
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
@@ -66,6 +71,8 @@ final class ReadSet {
         warm = true;
         currency = "";
         unforeseen.clear();
+        parties.clear();
+        nextParty = 0;
         for (Table table : TABLES) {
             keys(table).clear();
         }
@@ -83,20 +90,40 @@ final class ReadSet {
         for (Table table : TABLES) {
             if (keys(table).count() > 0) warm &= store.prefetch(table, keys(table));
         }
+        if (parties.count() > 0) warm &= store.prefetch(Table.ACCOUNTS, parties);
         return warm && unforeseen.isEmpty();
+    }
+
+    /**
+     * Called for each payment as it is applied. The rows of a large entry do not stay in the processor's cache until
+     * they are needed, so each group's are asked for again.
+     */
+    void beforePayment() {
+        int first = nextParty;
+        nextParty += 2;
+        if (first % GROUP != 0 || parties.count() <= GROUP) return;
+        few.clear();
+        for (int i = first; i < Math.min(first + GROUP, parties.count()); i++) {
+            few.add(parties.bytes(), parties.offset(i), parties.length(i));
+        }
+        store.prefetch(Table.ACCOUNTS, few);
     }
 
     /** Reads the rows that were named. A key that is known already leads to its first answer, which is read too. */
     void fetch() {
         for (Table table : TABLES) {
-            Keys named = keys(table);
-            for (int i = 0; i < named.count(); i++) {
-                byte[] row = Arrays.copyOfRange(named.bytes(), named.offset(i), named.offset(i) + named.length(i));
-                switch (table) {
-                    case CLAIMS -> isWarm(positionOf(RowKeys.keyOf(row), 0), true);
-                    case RESULTS -> isWarm(positionIn(row), true);
-                    default -> store.get(table, row);
-                }
+            fetch(table, keys(table));
+        }
+        fetch(Table.ACCOUNTS, parties);
+    }
+
+    private void fetch(Table table, Keys named) {
+        for (int i = 0; i < named.count(); i++) {
+            byte[] row = Arrays.copyOfRange(named.bytes(), named.offset(i), named.offset(i) + named.length(i));
+            switch (table) {
+                case CLAIMS -> isWarm(positionOf(RowKeys.keyOf(row), 0), true);
+                case RESULTS -> isWarm(positionIn(row), true);
+                default -> store.get(table, row);
             }
         }
     }
@@ -120,8 +147,8 @@ final class ReadSet {
     }
 
     private void add(PaymentOrder payment) {
-        addAccount(payment.bytes, payment.customerFrom, payment.customerLength);
-        addAccount(payment.bytes, payment.merchantFrom, payment.merchantLength);
+        addParty(payment.bytes, payment.customerFrom, payment.customerLength);
+        addParty(payment.bytes, payment.merchantFrom, payment.merchantLength);
         if (payment.currency.equals(currency)) return;
         currency = payment.currency;
         addAccount(Accounts.fees(currency));
@@ -218,9 +245,9 @@ final class ReadSet {
 
     /** A row, or null if there is none or it may not be waited for. */
     private byte @Nullable [] row(Table table, byte[] row) {
-        single.clear();
-        single.add(row, 0, row.length);
-        if (mayWait || store.prefetch(table, single)) return store.get(table, row);
+        few.clear();
+        few.add(row, 0, row.length);
+        if (mayWait || store.prefetch(table, few)) return store.get(table, row);
         warm = false;
         return null;
     }
@@ -238,10 +265,10 @@ final class ReadSet {
         add(Table.SPANS, row);
     }
 
-    private void addAccount(byte[] id, int from, int length) {
+    private void addParty(byte[] id, int from, int length) {
         if (key.length < RowKeys.SLOT_BYTES + length) key = new byte[RowKeys.SLOT_BYTES + length];
         RowKeys.account(key, SlotMap.slotOf(id, from, length), id, from, length);
-        keys(Table.ACCOUNTS).add(key, 0, RowKeys.SLOT_BYTES + length);
+        parties.add(key, 0, RowKeys.SLOT_BYTES + length);
     }
 
     private void add(Table table, byte[] row) {
