@@ -3,6 +3,8 @@ package org.payledger.ledger.codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Encodes one record type, or a sealed interface of {@link Tag}ged records. Components may be {@code long},
@@ -18,6 +20,11 @@ public final class Codec<T> {
 
     public static <T> Codec<T> of(Class<T> type) {
         return new Codec<>(Coders.of(type));
+    }
+
+    /** For a type whose bytes are not just its components'. */
+    public static <T> Codec<T> of(Class<T> type, BiConsumer<Encoder, T> writer, Function<Decoder, T> reader) {
+        return new Codec<>(new Coders.OfScalar<>(type, writer, reader));
     }
 
     /** The byte that a member of a sealed interface starts with. */

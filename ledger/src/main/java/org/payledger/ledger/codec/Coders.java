@@ -43,7 +43,7 @@ final class Coders {
         return type.isAnnotationPresent(Nullable.class) ? new OfNullable(plain) : plain;
     }
 
-    private static final class OfScalar<T> extends Coder {
+    static final class OfScalar<T> extends Coder {
         private final Class<T> type;
         private final BiConsumer<Encoder, T> writer;
         private final Function<Decoder, T> reader;

@@ -10,20 +10,25 @@ import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** Claims and results: the two records that make a keyed request happen once. */
+/**
+ * Claims and results: the two records that make a keyed request happen once. They share a {@link ClaimRow} where they
+ * are made together.
+ */
 final class KeyBook {
     private static final int POSTED = Codec.tagOf(KeyResult.Posted.class);
 
-    final Rows<Claim> claims;
+    final Rows<ClaimRow> claims;
 
     final Rows<KeyResult> results;
     private final LedgerRules rules;
     private final Header header;
+    private final Territory territory;
     private final byte[] claimRow = new byte[RowKeys.KEY_BYTES];
     private final byte[] resultRow = new byte[RowKeys.RESULT_BYTES];
 
-    KeyBook(Store store, LedgerRules rules, Header header) {
-        claims = new Rows<>(store, Table.CLAIMS, Claim.class);
+    KeyBook(Store store, LedgerRules rules, Header header, Territory territory) {
+        this.territory = territory;
+        claims = new Rows<>(store, Table.CLAIMS, ClaimRow.CODEC);
         results = new Rows<>(store, Table.RESULTS, KeyResult.class);
         this.rules = rules;
         this.header = header;
@@ -49,8 +54,8 @@ final class KeyBook {
 
     @Nullable
     Claim claim(byte[] key) {
-        Claim claim = claims.get(key);
-        return claim == null || forgotten(claim.time()) ? null : claim;
+        ClaimRow row = claims.get(key);
+        return row == null || forgotten(row.claim().time()) ? null : row.claim();
     }
 
     @Nullable
@@ -58,30 +63,43 @@ final class KeyBook {
         return claim(claimRow(command));
     }
 
-    /** Stores the {@link Claim} that step 1 asks for, at the present time. */
-    void putClaim(KeyedCommand command) {
+    /** Stores the {@link ClaimRow} of a key that has no claim, at the present time. */
+    void putClaim(KeyedCommand command, long position) {
         Encoder out = claims.encoder();
         out.writeFixed(command.fingerprintHigh);
         out.writeFixed(command.fingerprintLow);
         out.writeInt(command.shard);
         out.writeLong(header.clock);
+        if (position != 0) out.writeLong(position);
         claims.putEncoded(claimRow(command));
+    }
+
+    /** Stores a claim in place of the key's last one, whose result is kept. */
+    void replace(KeyHash key, Claim claim) {
+        ClaimRow old = claims.get(RowKeys.key(key));
+        if (old != null && old.position() != 0 && !forgotten(old.claim().time())) {
+            results.put(RowKeys.result(old.claim().time(), key.digest()), new KeyResult.Posted(old.position()));
+        }
+        claims.put(RowKeys.key(key), new ClaimRow(claim, 0));
     }
 
     /** Takes a claim that was made elsewhere or before, unless the key has a later one. */
     void adopt(KeyHash key, Claim claim) {
         Claim known = claim(RowKeys.key(key));
-        if (known == null || known.time() < claim.time()) claims.put(RowKeys.key(key), claim);
+        if (known == null || known.time() < claim.time()) replace(key, claim);
     }
 
     @Nullable
     KeyResult result(KeyHash key, long claimTime) {
-        return results.get(RowKeys.result(claimTime, key.digest()));
+        return result(key.slot(), key.digest().high(), key.digest().low(), claimTime);
     }
 
     @Nullable
-    KeyResult result(KeyedCommand command, long claimTime) {
-        return results.get(resultRow(command, claimTime));
+    KeyResult result(int slot, long keyHigh, long keyLow, long claimTime) {
+        KeyResult result = results.get(RowKeys.result(resultRow, claimTime, keyHigh, keyLow));
+        if (result != null || !territory.tenure().mayHaveOwned(slot, claimTime)) return result;
+        ClaimRow row = claims.get(RowKeys.key(claimRow, slot, keyHigh, keyLow));
+        return row == null || row.positionFor(claimTime) == 0 ? null : new KeyResult.Posted(row.position());
     }
 
     void putResult(KeyedCommand command, long claimTime, KeyResult result) {

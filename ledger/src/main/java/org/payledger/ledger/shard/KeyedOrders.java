@@ -2,7 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.util.Objects;
 import org.payledger.ledger.model.KeyHash;
-import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Claim;
@@ -40,27 +39,34 @@ final class KeyedOrders {
     private Reply claim(KeyedCommand command) {
         if (!territory.owns(command.slot)) return territory.moved(command.slot);
         Claim claim = keys.claim(command);
-        if (claim == null) {
-            if (lost.inDoubt()) return lost.doubts();
-            keys.putClaim(command);
-            if (moves.isLeaving(command.slot)) {
-                moves.claimed(command.key(), new Claim(command.fingerprint(), command.shard, header.clock));
-            }
-        } else if (!claim.fingerprint().equals(command.fingerprint())) {
+        if (claim == null) return lost.inDoubt() ? lost.doubts() : claimFirst(command);
+        if (!claim.fingerprint().equals(command.fingerprint())) {
             return Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED);
         }
-        int executor = claim == null ? command.shard : claim.shard();
-        long time = claim == null ? header.clock : claim.time();
-        if (command.hasOrder() && executor == territory.shard) {
-            // A claim that has just been made can have no result yet.
-            Reply reply = claim == null && header.follows(RuleVersion.V0_4)
-                    ? executeFirst(command, time)
-                    : execute(command, time);
-            if (reply instanceof Reply.Paid || reply instanceof Reply.Posted || reply instanceof Reply.Refused) {
-                return reply;
-            }
+        Reply reply = command.hasOrder() && claim.shard() == territory.shard
+                ? execute(command, claim.time())
+                : Reply.LATER;
+        return finalOrClaimed(reply, command, claim.shard(), claim.time());
+    }
+
+    /** A claim that is being made can have no result yet, and its row takes the position of a transaction made now. */
+    private Reply claimFirst(KeyedCommand command) {
+        boolean sharesRow = header.follows(RuleVersion.V0_4);
+        Reply reply = Reply.LATER;
+        if (command.hasOrder() && command.shard == territory.shard) {
+            reply = sharesRow ? executeFirst(command, header.clock) : execute(command, header.clock);
         }
-        return new Reply.Claimed(executor, time, header.parkedKeys > 0 && early.hasAny(command.key()));
+        keys.putClaim(command, sharesRow ? positionOf(reply) : 0);
+        if (moves.isLeaving(command.slot)) {
+            moves.claimed(command.key(), new Claim(command.fingerprint(), command.shard, header.clock));
+        }
+        return finalOrClaimed(reply, command, command.shard, header.clock);
+    }
+
+    private Reply finalOrClaimed(Reply reply, KeyedCommand command, int executor, long claimTime) {
+        return positionOf(reply) != 0 || reply instanceof Reply.Refused
+                ? reply
+                : new Reply.Claimed(executor, claimTime, header.parkedKeys > 0 && early.hasAny(command.key()));
     }
 
     /** Only the key's shard knows how long it will keep the key, and so whether a late execution is safe. */
@@ -71,13 +77,13 @@ final class KeyedOrders {
         if (lapsed == null || lapsed.time() != command.lapsedTime()) return claim(KeyedCommand.of(command.claim()));
         if (lost.inDoubt()) return lost.doubts();
         if (!keys.reallyPastWindow(lapsed.time())) {
-            put(key, row, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
+            put(key, new Claim(lapsed.fingerprint(), lapsed.shard(), header.clock));
             return claim(KeyedCommand.of(command.claim()));
         }
         // Later than the lapsed claim, so that it wins if both are copied in a move.
         Claim refused = new Claim(lapsed.fingerprint(), territory.shard, lapsed.time() + 1);
         Reply.Refused expired = Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED);
-        put(key, row, refused);
+        put(key, refused);
         keys.results.put(RowKeys.result(refused.time(), key.digest()), new KeyResult.Refused(expired.refusal()));
         return expired;
     }
@@ -89,7 +95,7 @@ final class KeyedOrders {
         Claim old = territory.owns(next.key().slot()) ? keys.claim(row) : null;
         if (old != null && old.time() == command.oldTime()) {
             if (lost.inDoubt()) return lost.doubts();
-            put(next.key(), row, new Claim(old.fingerprint(), next.shard(), header.clock));
+            put(next.key(), new Claim(old.fingerprint(), next.shard(), header.clock));
         }
         return claim(KeyedCommand.of(next));
     }
@@ -97,23 +103,25 @@ final class KeyedOrders {
     Reply claimOf(long prefix) {
         int slot = KeyHash.slotOf(prefix);
         if (!territory.owns(slot)) return territory.moved(slot);
-        for (Rows.Row<Claim> row : keys.claims.page(RowKeys.key(KeyHash.firstWith(prefix)),
+        for (Rows.Row<ClaimRow> row : keys.claims.page(RowKeys.key(KeyHash.firstWith(prefix)),
                 key -> RowKeys.keyOf(key).prefix() == prefix, 1).rows()) {
-            if (!keys.forgotten(row.value().time())) return new Reply.KeyClaim(RowKeys.keyOf(row.key()), row.value());
+            Claim claim = row.value().claim();
+            if (!keys.forgotten(claim.time())) return new Reply.KeyClaim(RowKeys.keyOf(row.key()), claim);
         }
         return Reply.ABSENT;
     }
 
     private Reply execute(KeyedCommand command, long claimTime) {
         if (keys.forgotten(claimTime)) return new Reply.Forgotten();
-        KeyResult first = keys.result(command, claimTime);
+        KeyResult first = keys.result(command.slot, command.keyHigh, command.keyLow, claimTime);
         if (first instanceof KeyResult.Refused(Refusal refusal)) return new Reply.Refused(refusal, true);
-        return first != null
-                ? new Reply.Posted(journal.read(first.position()), true)
-                : executeFirst(command, claimTime);
+        if (first != null) return new Reply.Posted(journal.read(first.position()), true);
+        Reply reply = executeFirst(command, claimTime);
+        if (positionOf(reply) != 0) posted(command, claimTime, positionOf(reply));
+        return reply;
     }
 
-    /** Executes an order whose claim has no result. */
+    /** Executes an order whose claim has no result. It stores a refusal, and leaves a transaction's position to its caller. */
     private Reply executeFirst(KeyedCommand command, long claimTime) {
         boolean late = keys.pastWindow(claimTime);
         if ((late && header.ageing.timed()) || lost.isFenced(command.slot, claimTime)) return new Reply.Lapsed();
@@ -127,11 +135,7 @@ final class KeyedOrders {
             reply = orders.execute(command, claimTime, false);
         }
         journal.executing(KeyHash.NO_PREFIX);
-        if (reply instanceof Reply.Paid paid) {
-            posted(command, claimTime, paid.position());
-        } else if (reply instanceof Reply.Posted(Recorded recorded, _)) {
-            posted(command, claimTime, recorded.position());
-        } else if (reply instanceof Reply.Refused(Refusal refusal, _)) {
+        if (reply instanceof Reply.Refused(Refusal refusal, _)) {
             TransactionId subject = command.other == null ? null : command.other.subject();
             if (subject != null && journal.hasLost(subject)) return new Reply.Lost();
             keys.putResult(command, claimTime, new KeyResult.Refused(refusal));
@@ -164,6 +168,12 @@ final class KeyedOrders {
         };
     }
 
+    /** The position of a reply's transaction, or 0 if it has none. */
+    private static long positionOf(Reply reply) {
+        if (reply instanceof Reply.Paid paid) return paid.position();
+        return reply instanceof Reply.Posted posted ? posted.recorded().position() : 0;
+    }
+
     private void posted(KeyedCommand command, long claimTime, long position) {
         boolean needsSlot = command.slot != KeyHash.untaggedSlot(command.keyLow) && !territory.owns(command.slot);
         if (needsSlot && header.follows(RuleVersion.V0_3)) {
@@ -173,8 +183,8 @@ final class KeyedOrders {
         }
     }
 
-    private void put(KeyHash key, byte[] row, Claim claim) {
-        keys.claims.put(row, claim);
+    private void put(KeyHash key, Claim claim) {
+        keys.replace(key, claim);
         moves.claimed(key, claim);
     }
 }

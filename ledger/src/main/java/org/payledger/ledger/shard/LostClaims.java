@@ -18,6 +18,7 @@ import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
@@ -131,6 +132,7 @@ final class LostClaims {
 
     /** On any other shard. A refusal tells nothing of its order, and moved no money, so its key becomes free. */
     Reply implied(Query.ImpliedClaims query) {
+        if (query.cursor().length > 0 && query.cursor().length != RowKeys.RESULT_BYTES) return postedAtOnce(query);
         byte[] from = query.cursor().length > 0
                 ? query.cursor()
                 : RowKeys.result(query.doubt().after() + 1, new Digest(0, 0));
@@ -146,7 +148,29 @@ final class LostClaims {
             claims.add(new Parcel.OfClaim(new KeyHash(slot, key),
                     new Claim(Fingerprints.of(sha256, order), territory.shard, time)));
         }
-        return new Reply.Parcels(claims, page.next());
+        return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(0));
+    }
+
+    /** After the results come the claims that are their own results, in slots that this shard once owned. */
+    private Reply postedAtOnce(Query.ImpliedClaims query) {
+        Doubt doubt = query.doubt();
+        int slot = RowKeys.slotOf(query.cursor());
+        int first = slot;
+        while (first < SlotMap.SLOTS && !doubt.covers(first)) {
+            first = doubt.slots().endOfRange(first);
+        }
+        List<Parcel> claims = new ArrayList<>();
+        if (first == SlotMap.SLOTS) return new Reply.Parcels(claims, RowKeys.FIRST);
+        int end = doubt.slots().endOfRange(first);
+        Rows.Page<ClaimRow> page = keys.claims.page(first == slot ? query.cursor() : RowKeys.slot(first),
+                key -> RowKeys.slotOf(key) < end, RESULTS_PER_PAGE);
+        for (Rows.Row<ClaimRow> row : page.rows()) {
+            Claim claim = row.value().claim();
+            if (row.value().position() != 0 && claim.time() > doubt.after() && claim.time() <= query.until()) {
+                claims.add(new Parcel.OfClaim(RowKeys.keyOf(row.key()), claim));
+            }
+        }
+        return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(end));
     }
 
     private static Order orderOf(Recorded recorded, Digest key, long claimTime) {

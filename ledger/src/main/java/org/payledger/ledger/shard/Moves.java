@@ -131,12 +131,12 @@ final class Moves {
 
     Reply claims(Move move, byte[] cursor) {
         noteCopying(move);
-        Rows.Page<Claim> page = page(keys.claims, move, cursor);
+        Rows.Page<ClaimRow> page = page(keys.claims, move, cursor);
         List<Parcel> parcels = new ArrayList<>();
         if (cursor.length == 0) parcels.add(new Parcel.OfGaps(header.ageing.bequest(header.clock)));
-        for (Rows.Row<Claim> row : page.rows()) {
-            if (!keys.forgotten(row.value().time())) {
-                parcels.add(new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value()));
+        for (Rows.Row<ClaimRow> row : page.rows()) {
+            if (!keys.forgotten(row.value().claim().time())) {
+                parcels.add(new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value().claim()));
             }
         }
         return new Reply.Parcels(parcels, page.next());

@@ -18,10 +18,12 @@ public final class Prefetcher {
     private final Shard shard;
     private final GuardedStore guard;
     private final Header header;
+    private final Territory territory;
     private final Moves moves;
     private final ReadSet readSet;
 
-    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Moves moves) {
+    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Territory territory, Moves moves) {
+        this.territory = territory;
         this.shard = shard;
         this.guard = guard;
         this.header = header;
@@ -31,7 +33,7 @@ public final class Prefetcher {
 
     /** Brings what a log entry's frames will read into the processor's cache. Returns false if it needs the disk. */
     public boolean prefetch(List<Decoder> frames) {
-        return readSet.prefetch(frames, header.parkedKeys > 0);
+        return readSet.prefetch(frames, territory.tenure(), header.parkedKeys > 0);
     }
 
     /**
@@ -40,11 +42,12 @@ public final class Prefetcher {
      * @param begin starts the entry on a shard
      */
     public Consumer<StoreReader> readsOf(List<Decoder> frames, Consumer<Shard> begin) {
+        Territory.Tenure tenure = territory.tenure();
         boolean parked = header.parkedKeys > 0;
         Function<StoreReader, Shard> copies = shard.copies();
         return view -> {
             ReadSet reads = new ReadSet(view, true);
-            reads.prefetch(frames, parked);
+            reads.prefetch(frames, tenure, parked);
             reads.fetch();
             if (reads.unforeseen.isEmpty()) return;
             Encoder frame = new Encoder(256);

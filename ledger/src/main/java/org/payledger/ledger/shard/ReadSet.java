@@ -16,12 +16,12 @@ import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Aid;
-import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
@@ -34,7 +34,6 @@ final class ReadSet {
             Table.NOTICES};
     /** Payments are applied in groups of this many accounts. */
     private static final int GROUP = 64;
-    private static final Codec<Claim> CLAIMS = Codec.of(Claim.class);
     private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
     private static final Codec<Sequel> SEQUELS = Codec.of(Sequel.class);
 
@@ -46,6 +45,7 @@ final class ReadSet {
     private final Keys[] keys = new Keys[Table.values().length];
     /** Each payment's customer and merchant, in order. */
     private final Keys parties = new Keys();
+    private final Slice found = new Slice();
     private final Keys few = new Keys();
     private final KeyedCommand keyed = new KeyedCommand();
     private final MessageDigest sha256 = Hashes.sha256();
@@ -67,7 +67,7 @@ final class ReadSet {
      * @param parked whether any key has notices waiting for it
      * @return whether all of it is in memory
      */
-    boolean prefetch(List<Decoder> frames, boolean parked) {
+    boolean prefetch(List<Decoder> frames, Territory.Tenure tenure, boolean parked) {
         warm = true;
         currency = "";
         unforeseen.clear();
@@ -80,7 +80,7 @@ final class ReadSet {
             Frames.open(in);
             while (in.hasMore()) {
                 if (keyed.read(in)) {
-                    add(keyed, parked);
+                    add(keyed, tenure, parked);
                 } else {
                     Command command = Frames.COMMANDS.read(in);
                     if (!foresee(command)) unforeseen.add(command);
@@ -91,6 +91,7 @@ final class ReadSet {
             if (keys(table).count() > 0) warm &= store.prefetch(table, keys(table));
         }
         if (parties.count() > 0) warm &= store.prefetch(Table.ACCOUNTS, parties);
+        if (warm && !mayWait) followKeys();
         return warm && unforeseen.isEmpty();
     }
 
@@ -109,9 +110,10 @@ final class ReadSet {
         store.prefetch(Table.ACCOUNTS, few);
     }
 
-    /** Reads the rows that were named. A key that is known already leads to its first answer, which is read too. */
+    /** Reads the rows that were named, and those that they lead to. */
     void fetch() {
-        for (Table table : TABLES) {
+        followKeys();
+        for (Table table : List.of(Table.ACCOUNTS, Table.SPANS, Table.STATES, Table.NOTICES)) {
             fetch(table, keys(table));
         }
         fetch(Table.ACCOUNTS, parties);
@@ -119,20 +121,38 @@ final class ReadSet {
 
     private void fetch(Table table, Keys named) {
         for (int i = 0; i < named.count(); i++) {
-            byte[] row = Arrays.copyOfRange(named.bytes(), named.offset(i), named.offset(i) + named.length(i));
-            switch (table) {
-                case CLAIMS -> isWarm(positionOf(RowKeys.keyOf(row), 0), true);
-                case RESULTS -> isWarm(positionIn(row), true);
-                default -> store.get(table, row);
-            }
+            has(table, named, i);
         }
     }
 
-    private void add(KeyedCommand command, boolean parked) {
-        if (command.claims) {
+    /** A key that is known already leads to its first answer. */
+    private void followKeys() {
+        Keys claims = keys(Table.CLAIMS);
+        for (int i = 0; i < claims.count(); i++) {
+            if (has(Table.CLAIMS, claims, i)) {
+                isWarm(positionOf(RowKeys.keyOf(Arrays.copyOf(key, RowKeys.KEY_BYTES)), 0), mayWait);
+            }
+        }
+        Keys results = keys(Table.RESULTS);
+        for (int i = 0; i < results.count(); i++) {
+            if (has(Table.RESULTS, results, i)) isWarm(positionIn(Arrays.copyOf(key, RowKeys.RESULT_BYTES)), mayWait);
+        }
+    }
+
+    /** Looks a named row up, and leaves its key in {@link #key}. */
+    private boolean has(Table table, Keys named, int index) {
+        int length = named.length(index);
+        if (key.length < length) key = new byte[length];
+        System.arraycopy(named.bytes(), named.offset(index), key, 0, length);
+        return store.find(table, key, length, found);
+    }
+
+    private void add(KeyedCommand command, Territory.Tenure tenure, boolean parked) {
+        if (command.claims || tenure.mayHaveOwned(command.slot, command.claimTime)) {
             keys(Table.CLAIMS).add(RowKeys.key(key, command.slot, command.keyHigh, command.keyLow), 0,
                     RowKeys.KEY_BYTES);
-        } else {
+        }
+        if (!command.claims) {
             keys(Table.RESULTS).add(RowKeys.result(key, command.claimTime, command.keyHigh, command.keyLow), 0,
                     RowKeys.RESULT_BYTES);
         }
@@ -222,8 +242,10 @@ final class ReadSet {
 
     /** The position of a key's transaction, or 0 if it has none here, or if the way to it is not in memory. */
     private long positionOf(KeyHash hash, long knownClaimTime) {
-        byte[] claim = knownClaimTime == 0 ? row(Table.CLAIMS, RowKeys.key(hash)) : null;
-        long claimTime = claim == null ? knownClaimTime : CLAIMS.decode(claim).time();
+        byte[] claim = row(Table.CLAIMS, RowKeys.key(hash));
+        ClaimRow claimed = claim == null ? null : ClaimRow.CODEC.decode(claim);
+        if (claimed != null && claimed.position() != 0) return claimed.position();
+        long claimTime = claimed != null && knownClaimTime == 0 ? claimed.claim().time() : knownClaimTime;
         return claimTime == 0 ? 0 : positionIn(RowKeys.result(claimTime, hash.digest()));
     }
 

@@ -28,7 +28,11 @@ record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder, Slice 
     record Present() {}
 
     Rows(Store store, Table table, Class<V> type) {
-        this(store, table, Codec.of(type), new Encoder(128), new Slice());
+        this(store, table, Codec.of(type));
+    }
+
+    Rows(Store store, Table table, Codec<V> codec) {
+        this(store, table, codec, new Encoder(128), new Slice());
     }
 
     @Nullable

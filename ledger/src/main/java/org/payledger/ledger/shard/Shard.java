@@ -80,7 +80,7 @@ public final class Shard {
         opener = view -> new Shard(number, rules, genesis, new Overlay(view));
         header = new Header(store, rules);
         keyLifeMicros = rules.keyLifeMicros();
-        territory = new Territory(number, genesis, store);
+        territory = new Territory(number, genesis, store, header);
         journal = new Journal(number, store, header);
         recount = new Recount(store, header);
         book = new AccountBook(store, header, territory, recount);
@@ -90,7 +90,7 @@ public final class Shard {
         postings = new Postings(store, header, territory, book, journal, history, holds);
         spans = new Spans(rules, header, territory, book, postings, holds);
         mending = new Mending(header, territory, book, postings, spans);
-        keys = new KeyBook(store, rules, header);
+        keys = new KeyBook(store, rules, header, territory);
         lost = new LostClaims(store, header, territory, journal, keys);
         anomalies = new Anomalies(number, genesis, store, rules, header);
         overdue = new OverduePayments(store, rules, header, journal, anomalies);
@@ -106,7 +106,7 @@ public final class Shard {
         keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked);
         accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
-        prefetcher = new Prefetcher(this, rows, store, header, moves);
+        prefetcher = new Prefetcher(this, rows, store, header, territory, moves);
     }
 
     public Prefetcher prefetcher() {

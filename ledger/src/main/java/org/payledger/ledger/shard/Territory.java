@@ -14,21 +14,42 @@ import org.payledger.ledger.store.Table;
 final class Territory {
     private record Stored(SlotMap map, @Nullable Move leaving) {}
 
+    /**
+     * The slots that the shard owns. Any thread may read it, as it never changes.
+     *
+     * @param since no slot has left since this time. It is not stored, and only saves look-ups that would find nothing
+     */
+    record Tenure(BitSet owned, long since) {
+        boolean owns(int slot) {
+            return owned.get(Math.clamp(slot, 0, SlotMap.SLOTS - 1));
+        }
+
+        boolean mayHaveOwned(int slot, long time) {
+            return time <= since || owns(slot);
+        }
+    }
+
     final int shard;
 
     private final Rows<Stored> rows;
-    private final BitSet owned = new BitSet(SlotMap.SLOTS);
+    private final Header header;
     private Stored state;
+    private Tenure tenure;
 
-    Territory(int shard, SlotMap genesis, Store store) {
+    Territory(int shard, SlotMap genesis, Store store, Header header) {
         this.shard = shard;
+        this.header = header;
         rows = new Rows<>(store, Table.REGISTERS, Stored.class);
         state = Objects.requireNonNullElse(rows.get(RowKeys.TERRITORY), new Stored(genesis, null));
-        index();
+        tenure = index();
     }
 
     boolean owns(int slot) {
-        return owned.get(Math.clamp(slot, 0, SlotMap.SLOTS - 1));
+        return tenure.owns(slot);
+    }
+
+    Tenure tenure() {
+        return tenure;
     }
 
     Reply moved(int slot) {
@@ -70,12 +91,14 @@ final class Territory {
     private void save(Stored next) {
         state = next;
         rows.put(RowKeys.TERRITORY, next);
-        index();
+        tenure = index();
     }
 
-    private void index() {
+    private Tenure index() {
+        BitSet owned = new BitSet(SlotMap.SLOTS);
         for (int slot = 0; slot < SlotMap.SLOTS; slot = endOfRange(slot)) {
             owned.set(slot, endOfRange(slot), state.map.shardOf(slot) == shard);
         }
+        return new Tenure(owned, header.clock);
     }
 }

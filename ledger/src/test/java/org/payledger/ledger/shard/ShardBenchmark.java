@@ -35,6 +35,8 @@ import org.payledger.ledger.store.Store;
 public final class ShardBenchmark {
     private static final int CALLS = 1000;
     private static final int MERCHANTS = 40_000;
+    /** The one slot of another shard, whose keys come here for their second step. */
+    private static final int FOREIGN = SlotMap.SLOTS - 1;
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     enum Kind {
@@ -51,7 +53,7 @@ public final class ShardBenchmark {
 
     ShardBenchmark(Store store, int customers) {
         this.customers = customers;
-        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store);
+        shard = new Shard(0, LedgerRules.defaults(1), SlotMap.even(1).assign(FOREIGN, SlotMap.SLOTS, 1), store);
         for (int first = -MERCHANTS; first < customers; first += CALLS) {
             write(Kind.CREATE, IntStream.range(first, first + CALLS).mapToObj(i -> new Command.Create(i < 0
                     ? new AccountDefinition("merchant-" + ~i, AccountKind.MERCHANT, "USD", 0, 0)
@@ -83,11 +85,12 @@ public final class ShardBenchmark {
         for (int frame = 0; frame < frames; frame++) {
             List<Command.ClaimKey> claims = claims(true);
             confirm(claims, write(Kind.ONE_STEP, claims));
-            claims = claims(false);
-            List<Reply> claimed = write(Kind.CLAIM, claims);
+            List<Reply> claimed = write(Kind.CLAIM, claims(false));
             List<Command> executions = new ArrayList<>();
             for (int i = 0; i < CALLS; i++) {
-                executions.add(new Command.Execute(claims.get(i).key(), ((Reply.Claimed) claimed.get(i)).time(),
+                executions.add(new Command.Execute(
+                        new KeyHash(FOREIGN, new Digest(random.nextLong(), random.nextLong() | FOREIGN)),
+                        ((Reply.Claimed) claimed.get(i)).time(),
                         payment(), List.of(), List.of()));
             }
             write(Kind.EXECUTE, executions).forEach(ShardBenchmark::paid);
@@ -114,16 +117,19 @@ public final class ShardBenchmark {
 
     private List<Command.ClaimKey> claims(boolean withOrders) {
         return IntStream.range(0, CALLS).mapToObj(_ -> new Command.ClaimKey(
-                new KeyHash(random.nextInt(SlotMap.SLOTS), new Digest(random.nextLong(), random.nextLong())),
+                new KeyHash(random.nextInt(FOREIGN), new Digest(random.nextLong(), random.nextLong())),
                 new Digest(random.nextLong(), random.nextLong()), 0, withOrders ? payment() : null)).toList();
     }
 
     /** Customers are uniform, and merchants follow Zipf's law. */
     private Order.Payment payment() {
         long amount = random.nextLong(100, 20_000);
-        return new Order.Payment("customer-" + random.nextInt(customers),
+        Order.Payment payment = new Order.Payment("customer-" + random.nextInt(customers),
                 "merchant-" + ((int) Math.pow(MERCHANTS, random.nextDouble()) - 1), amount, 30 + amount * 29 / 1000,
                 "USD", Metadata.NONE);
+        boolean foreign = SlotMap.slotOf(payment.customer()) == FOREIGN
+                || SlotMap.slotOf(payment.merchant()) == FOREIGN;
+        return foreign ? payment() : payment;
     }
 
     private List<Reply> write(Kind kind, List<? extends Command> commands) {

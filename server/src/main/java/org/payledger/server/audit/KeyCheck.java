@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,8 +13,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.shard.ClaimRow;
 import org.payledger.ledger.shard.KeyResult;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
@@ -25,9 +28,10 @@ import org.payledger.ledger.store.Table;
  * This holds one bit for each of a shard's records whose key is still retained.
  */
 final class KeyCheck {
-    private static final Codec<Claim> CLAIM = Codec.of(Claim.class);
     private static final Codec<KeyResult> RESULT = Codec.of(KeyResult.class);
+    /** A claim is sent as the key of its result, and then its slot. */
     private static final int RESULT_KEY_BYTES = 24;
+    private static final int SENT_BYTES = RESULT_KEY_BYTES + Character.BYTES;
     private static final int CLAIMS_PER_STEP = 100_000;
     private static final int PAGE_BITS = 20;
     private static final int MAX_NAMED = 100;
@@ -56,9 +60,11 @@ final class KeyCheck {
                 return false;
             }
             if (slots.shardOf(RowKeys.slotOf(key)) == shard) {
-                Claim claim = CLAIM.decode(value);
+                Claim claim = ClaimRow.CODEC.decode(value).claim();
                 byShard.computeIfAbsent(claim.shard(), _ -> new ByteArrayOutputStream())
-                        .writeBytes(RowKeys.result(claim.time(), RowKeys.digestOf(key)));
+                        .writeBytes(
+                                ByteBuffer.allocate(SENT_BYTES).put(RowKeys.result(claim.time(), RowKeys.digestOf(key)))
+                                        .putChar((char) RowKeys.slotOf(key)).array());
             }
             return true;
         });
@@ -85,13 +91,10 @@ final class KeyCheck {
 
     /** Strikes off the transactions that these claims led to. Several threads may call it. */
     void match(StoreReader view, byte[] resultKeys) {
-        long[] positions = IntStream.range(0, resultKeys.length / RESULT_KEY_BYTES)
-                .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * RESULT_KEY_BYTES, (i + 1) * RESULT_KEY_BYTES))
+        long[] positions = IntStream.range(0, resultKeys.length / SENT_BYTES)
+                .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * SENT_BYTES, (i + 1) * SENT_BYTES))
                 .sorted(Arrays::compareUnsigned)
-                .mapToLong(key -> {
-                    byte[] row = view.get(Table.RESULTS, key);
-                    return row == null ? 0 : RESULT.decode(row).position();
-                }).toArray();
+                .mapToLong(claim -> positionOf(view, claim)).toArray();
         synchronized (this) {
             for (long position : positions) {
                 BitSet page = unclaimed.get(position >> PAGE_BITS);
@@ -108,6 +111,17 @@ final class KeyCheck {
                 .filter(Objects::nonNull).filter(recorded -> recorded.time() > stillRetainedAfter).limit(MAX_NAMED)
                 .forEach(recorded -> findings.addTransaction(Finding.Kind.KEY, recorded,
                         "is not the result of any key, so it may be a key's second payment"));
+    }
+
+    /** The transaction that a claim led to on its executing shard, or 0. */
+    private static long positionOf(StoreReader view, byte[] claim) {
+        byte[] key = Arrays.copyOf(claim, RESULT_KEY_BYTES);
+        byte[] result = view.get(Table.RESULTS, key);
+        if (result != null) return RESULT.decode(result).position();
+        ByteBuffer sent = ByteBuffer.wrap(claim);
+        byte[] row = view.get(Table.CLAIMS,
+                RowKeys.key(new KeyHash(sent.getChar(RESULT_KEY_BYTES), RowKeys.digestOf(key))));
+        return row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong());
     }
 
     private static int bit(long position) {

@@ -6,11 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
-import org.payledger.ledger.protocol.Claim;
+import org.payledger.ledger.shard.ClaimRow;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -22,7 +21,6 @@ import org.payledger.ledger.store.Table;
  */
 record RowRange(Table table, byte[] from, byte @Nullable [] before) {
     static final int MAX_ROWS = 20_000;
-    private static final Codec<Claim> CLAIM = Codec.of(Claim.class);
 
     /**
      * @param hash of all the rows
@@ -66,7 +64,9 @@ record RowRange(Table table, byte[] from, byte @Nullable [] before) {
     private boolean hasExpired(byte[] key, byte[] value, long horizon) {
         if (!table.expires()) return false;
         try {
-            return (table == Table.CLAIMS ? CLAIM.decode(value).time() : ByteBuffer.wrap(key).getLong()) < horizon;
+            return (table == Table.CLAIMS
+                    ? ClaimRow.CODEC.decode(value).claim().time()
+                    : ByteBuffer.wrap(key).getLong()) < horizon;
         } catch (MalformedException _) {
             return false;
         }

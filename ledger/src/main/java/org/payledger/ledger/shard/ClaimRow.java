@@ -1,0 +1,23 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.protocol.Claim;
+
+/**
+ * A claim as it is stored. If it was made and posted in one step, its row is its result too.
+ *
+ * @param position the transaction's in that case, and otherwise 0, which takes no bytes
+ */
+public record ClaimRow(Claim claim, long position) {
+    private static final Codec<Claim> CLAIMS = Codec.of(Claim.class);
+
+    public static final Codec<ClaimRow> CODEC = Codec.of(ClaimRow.class, (out, row) -> {
+        CLAIMS.write(out, row.claim);
+        if (row.position != 0) out.writeLong(row.position);
+    }, in -> new ClaimRow(CLAIMS.read(in), in.hasMore() ? in.readLong() : 0));
+
+    /** The position that the row holds for the claim of a time, or 0. */
+    public long positionFor(long claimTime) {
+        return claim.time() == claimTime ? position : 0;
+    }
+}
