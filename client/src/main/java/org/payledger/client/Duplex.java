@@ -30,7 +30,7 @@ final class Duplex {
 
     private static final int MOST_HEAD_CHARS = 16 * 1024;
     private static final byte[] CRLF = {'\r', '\n'};
-    private static final Pattern CHUNK_SIZE = Pattern.compile("[0-9a-fA-F]{1,7}\\b");
+    private static final Pattern CHUNK_SIZE = Pattern.compile("0*[0-9a-fA-F]{1,7}\\b");
 
     private final URI url;
     private final Socket socket;
