@@ -86,7 +86,11 @@ final class BlockIndex {
                 separatorEnds = Arrays.copyOf(separatorEnds, 2 * blocks);
             }
             prefixes[blocks] = Bytes.prefix(first.key, first.keyOffset, separatorLength);
-            separators.write(first.key, first.keyOffset, separatorLength);
+            // A prefix says all of a short separator, unless its padding could be taken for the separator's own zeros.
+            if (separatorLength > Long.BYTES
+                    || (separatorLength > 0 && first.key[first.keyOffset + separatorLength - 1] == 0)) {
+                separators.write(first.key, first.keyOffset, separatorLength);
+            }
             separatorEnds[blocks] = separators.size();
         }
 

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /** A store's trees and active memtables, from an opening or a restore until the next. The shard's thread owns it. */
 final class Forest {
     private static final Logger LOG = LoggerFactory.getLogger(Forest.class);
+    private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
     private static final long EXPIRY_INTERVAL_MICROS = 60_000_000;
 
     final LsmView reader;
@@ -33,8 +34,8 @@ final class Forest {
     private long maxActiveBytes;
     private long nowMicros;
     private long nextExpiryMicros = Long.MIN_VALUE;
-    /** While this is set the reader keeps its runs, since it is their blocks that were fetched. */
-    private boolean fetched;
+    /** Set from when an entry's reads may have been checked or fetched until it begins, so that they stay in memory. */
+    private boolean layersHeld;
     private byte[] page = Bytes.NONE;
 
     Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
@@ -43,7 +44,7 @@ final class Forest {
         this.home = home;
         this.workers = workers;
         upkeep = new Upkeep(workers, this::wake);
-        blocks = new BlockCache(() -> storage.maxActiveBytes() / 2);
+        blocks = new BlockCache(() -> Math.max(MIN_BLOCK_CACHE_BYTES, storage.maxActiveBytes() / 2));
         maxActiveBytes = storage.maxActiveBytes();
         TreeReader[] readers = new TreeReader[trees.length];
         for (int i = 0; i < trees.length; i++) {
@@ -92,8 +93,8 @@ final class Forest {
         upkeep.throwIfFailed();
         nowMicros = Math.max(nowMicros, micros);
         maxActiveBytes = storage.maxActiveBytes();
-        if (!fetched) catchUp();
-        fetched = false;
+        catchUp();
+        layersHeld = false;
         if (micros >= nextExpiryMicros) {
             Retention retention = new Retention(micros, expiredBeforeMicros, lifeMicros);
             nextExpiryMicros = micros + Math.min(EXPIRY_INTERVAL_MICROS, retention.bucketMicros());
@@ -105,9 +106,13 @@ final class Forest {
         }
     }
 
+    /** Lets the reader see what background work has done. */
     private void catchUp() {
+        if (layersHeld) return;
+        layersHeld = true;
         for (int tree = 0; tree < trees.length; tree++) {
-            if (reader.trees[tree].isBehind(trees[tree])) refresh(tree);
+            if (reader.trees[tree].isBehind(trees[tree]))
+ reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find));
         }
     }
 
@@ -124,8 +129,8 @@ final class Forest {
         long bytes = full.bytes();
         trees[tree].freeze(full);
         active[tree] = new Memtable(storage.chunks, full.keys());
+        reader.replace(tree, reader.trees[tree].followingOn(active[tree]));
         full.release();
-        refresh(tree);
         activeBytes -= bytes;
         frozenBytes.addAndGet(bytes);
         upkeep.ordered.add(new Flush(trees[tree], full, nowMicros, storage, () -> {
@@ -134,13 +139,13 @@ final class Forest {
         }));
     }
 
-    private void refresh(int tree) {
-        reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find));
-    }
-
     boolean hasRoom(Runnable wake) {
+        reader.requireOpen();
         upkeep.throwIfFailed();
-        if (frozenBytes.get() <= 2 * maxActiveBytes) return true;
+        if (frozenBytes.get() <= 2 * maxActiveBytes) {
+ catchUp();
+ return true;
+}
         awaitingRoom.set(wake);
         // The last flush may have ended, or failed, before it could see the request.
         if (frozenBytes.get() <= 2 * maxActiveBytes) wake();
@@ -156,7 +161,6 @@ final class Forest {
     void fetch(Consumer<StoreReader> reads, Runnable wake) {
         reader.requireOpen();
         catchUp();
-        fetched = true;
         LsmView view = view(blocks.filling);
         workers.urgently(() -> {
             try (view) {
@@ -223,7 +227,8 @@ final class Forest {
     LsmView view(BlockCache.Access cache) {
         reader.requireOpen();
         TreeReader[] readers = new TreeReader[trees.length];
-        Arrays.setAll(readers, tree -> TreeReader.pinned(active[tree], trees[tree], cache));
+        Prefetch space = new Prefetch();
+        Arrays.setAll(readers, tree -> reader.trees[tree].pin(cache, space));
         return new LsmView(home, readers, new JournalTail(reader.journalTail.records()), reader.lastPosition);
     }
 

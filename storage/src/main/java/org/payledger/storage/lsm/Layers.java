@@ -29,6 +29,11 @@ final class Layers extends Counted {
         parts().forEach(Counted::retain);
     }
 
+    /** The same, under one more frozen memtable. */
+    Layers under(Memtable newest) {
+        return new Layers(Stream.concat(Stream.of(newest), frozen.stream()).toList(), cache, List.of(runs), cleaner);
+    }
+
     /** Whether a key that is in no memtable, and not in the cache, is in no run either. */
     boolean allInMemory() {
         return runs.length == 0 || (cache != null && cache.wholeTable);

@@ -17,7 +17,8 @@ record Shape(String name, Use use, boolean expires) {
     /** One key in 512 that is absent from such a run is looked for on disk all the same. */
     static final int LARGE_BUCKET_FILTER_BITS = 9;
 
-    private static final long YOUNG_ROWS = 4 << 20;
+    private static final long BLOOM_ROWS = 4 << 20;
+    private static final long FILTERED_RECENT_ROWS = 1 << 20;
     private static final long UNCOMPRESSED_ROWS = 2 << 20;
 
     /** Merges take at least {@code fanIn} runs, and leave out those of {@code settledBytes} or more. */
@@ -61,17 +62,16 @@ record Shape(String name, Use use, boolean expires) {
      * @param wholeBucket whether the run will be all of a finished time bucket
      */
     RunLayout layout(long rows, boolean wholeBucket) {
-        boolean young = rows <= YOUNG_ROWS;
         return switch (use) {
             case RANDOM -> {
                 if (wholeBucket && rows >= LARGE_BUCKET_ROWS)
                     yield new RunLayout(16 << 10, false, Filter.Kind.RIBBON, LARGE_BUCKET_FILTER_BITS);
-                yield young
+                yield rows <= BLOOM_ROWS
                         ? RunLayout.bloom(8 << 10, false, 26)
                         : new RunLayout(16 << 10, false, Filter.Kind.RIBBON, 16);
             }
             case TIMED -> RunLayout.bloom(16 << 10, false, 0);
-            case RECENT -> young ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
+            case RECENT -> rows <= FILTERED_RECENT_ROWS ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
             case RANGES -> RunLayout.bloom(8 << 10, false, 0);
             // Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression.
             case REWRITTEN -> RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);

@@ -48,9 +48,9 @@ final class Tree {
     }
 
     synchronized void freeze(Memtable memtable) {
-        List<Memtable> frozen = new ArrayList<>(layers.frozen);
-        frozen.addFirst(memtable);
-        publish(frozen, layers.cache, List.of(layers.runs));
+        Layers old = layers;
+        layers = old.under(memtable);
+        old.release();
     }
 
     synchronized long flushedRows() {

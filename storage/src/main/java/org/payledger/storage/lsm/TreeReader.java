@@ -13,33 +13,47 @@ final class TreeReader {
     private final Layers layers;
     private final BlockCache.Access blocks;
     private final Probe probe = new Probe();
-    private final long[] prefixes = new long[Prefetch.ROWS];
-    private final long[] scratch = new long[Prefetch.ROWS];
+    private final long[] prefixes;
+    private final long[] scratch;
     private final Absences absences = new Absences();
     private final ExpectedReads expected = new ExpectedReads();
+    private final Shape shape;
     private final boolean mostlyAbsent;
     private final Row row = new Row();
-    private final long[] hashes = new long[Prefetch.ROWS];
-    private final int[] addresses = new int[Prefetch.ROWS];
+    private final long[] hashes;
+    private final int[] addresses;
     private @Nullable RunCursor cursor;
 
-    private TreeReader(Memtable active, Memtable.@Nullable Mark pinned, Tree tree, BlockCache.Access blocks) {
-        this.blocks = blocks;
+    private TreeReader(Shape shape, Memtable active, Memtable.@Nullable Mark pinned, Layers layers,
+            BlockCache.Access blocks, Prefetch space) {
+        this.shape = shape;
         this.active = active;
         this.pinned = pinned;
-        layers = tree.acquire();
-        mostlyAbsent = tree.shape.use() != Shape.Use.REWRITTEN;
+        this.layers = layers;
+        this.blocks = blocks;
+        mostlyAbsent = shape.use() != Shape.Use.REWRITTEN;
+        hashes = space.hashes;
+        prefixes = space.prefixes;
+        scratch = space.scratch;
+        addresses = space.addresses;
     }
 
     /** For the writer's thread: it sees later writes to the memtable. */
     static TreeReader following(Memtable active, Tree tree, BlockCache.Access blocks) {
         active.retain();
-        return new TreeReader(active, null, tree, blocks);
+        return new TreeReader(tree.shape, active, null, tree.acquire(), blocks, new Prefetch());
     }
 
-    /** For any thread: it sees no later writes. */
-    static TreeReader pinned(Memtable active, Tree tree, BlockCache.Access blocks) {
-        return new TreeReader(active, active.pin(), tree, blocks);
+    /** The writer's reader once its memtable is frozen. Whatever was in memory for this one is so for that one too. */
+    TreeReader followingOn(Memtable next) {
+        next.retain();
+        return new TreeReader(shape, next, null, layers.under(active), blocks, new Prefetch());
+    }
+
+    /** A reader of the same memtables and runs for any thread. It sees no later writes. */
+    TreeReader pin(BlockCache.Access cache, Prefetch space) {
+        layers.retain();
+        return new TreeReader(shape, active, active.pin(), layers, cache, space);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -118,7 +132,8 @@ final class TreeReader {
         long suspects = 0;
         for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
             suspects |= layers.runs[i].mayHold(prefixes, hashes, count, scratch);
-        for (int i = 0; i < count; i++) {
+        // Views are short-lived, so remembering would cost them more than it saves.
+        for (int i = 0; i < count && pinned == null; i++) {
             if ((suspects >>> i & 1) == 0) absences.add(prefixes[i], hashes[i]);
         }
         return suspects == 0;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
@@ -83,6 +84,23 @@ class NeverBlocksTest {
     }
 
     @Test
+    void aRowThatWasFoundInMemoryStaysThereUntilItsEntryIsApplied() {
+        store.put(Table.CLAIMS, key(1), key(1));
+        CompletableFuture<Void> flushed = store.export(node.path("first"));
+        Keys keys = new Keys();
+        keys.add(key(1), 0, Long.BYTES);
+        assertThat(store.hasRoom(() -> {}) && store.prefetch(Table.CLAIMS, keys)).isTrue();
+        node.await(flushed);
+        store.put(Table.CLAIMS, key(2), key(2));
+        node.await(store.export(node.path("second")));
+        assertThat(node.onLoop(() -> {
+            store.advance(1, 0, Long.MAX_VALUE);
+            return store.find(Table.CLAIMS, key(1), Long.BYTES, new Slice());
+        })).isTrue();
+        assertThat(node.machine.disk().usesOnLoops()).isZero();
+    }
+
+    @Test
     void newWorkIsRefusedWhileIndexesFillTheirMemory() {
         try (DurableStore small = new LsmStorage(MEMORY_BYTES, 2_000, new Random(1)).open(node.path("small"))) {
             small.advance(1, 0, 1);
@@ -105,6 +123,7 @@ class NeverBlocksTest {
         }
         node.settle(store);
         store.advance(1, 0, Long.MAX_VALUE);
+        assertThat(store.hasRoom(() -> {})).isTrue();
         Keys keys = new Keys();
         keys.add(key(-1), 0, Long.BYTES);
         assertThat(store.prefetch(Table.CLAIMS, keys)).as("a new key").isTrue();
