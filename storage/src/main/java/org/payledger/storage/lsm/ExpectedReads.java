@@ -29,6 +29,11 @@ final class ExpectedReads {
 
     /** Notes a read. If it is the first past the last window, copies the next one and returns its length. */
     int reached(long hash, long[] window) {
+        // A reader may go through the keys twice: once to see where they lead, and once to apply them.
+        if (next == count && count > 0 && hashes[0] == hash) {
+            next = 0;
+            loaded = 0;
+        }
         for (int at = next; at < Math.min(count, next + MAX_SKIPPED); at++) {
             if (hashes[at] != hash) continue;
             next = at + 1;

@@ -112,7 +112,7 @@ final class Forest {
         layersHeld = true;
         for (int tree = 0; tree < trees.length; tree++) {
             if (reader.trees[tree].isBehind(trees[tree]))
- reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find));
+                reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find));
         }
     }
 
@@ -143,9 +143,9 @@ final class Forest {
         reader.requireOpen();
         upkeep.throwIfFailed();
         if (frozenBytes.get() <= 2 * maxActiveBytes) {
- catchUp();
- return true;
-}
+            catchUp();
+            return true;
+        }
         awaitingRoom.set(wake);
         // The last flush may have ended, or failed, before it could see the request.
         if (frozenBytes.get() <= 2 * maxActiveBytes) wake();

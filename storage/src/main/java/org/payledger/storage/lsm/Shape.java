@@ -71,7 +71,8 @@ record Shape(String name, Use use, boolean expires) {
                         : new RunLayout(16 << 10, false, Filter.Kind.RIBBON, 16);
             }
             case TIMED -> RunLayout.bloom(16 << 10, false, 0);
-            case RECENT -> rows <= FILTERED_RECENT_ROWS ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
+            case RECENT ->
+                rows <= FILTERED_RECENT_ROWS ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
             case RANGES -> RunLayout.bloom(8 << 10, false, 0);
             // Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression.
             case REWRITTEN -> RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
