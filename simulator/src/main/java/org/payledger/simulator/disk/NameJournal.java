@@ -3,6 +3,7 @@ package org.payledger.simulator.disk;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,14 @@ final class NameJournal {
             }
         }
         pending.clear();
+    }
+
+    /** Takes on another journal's changes, as they apply to the twins of its inodes. */
+    void imitate(NameJournal other, Map<Inode, Inode> twins) {
+        for (List<Edit> change : other.pending) {
+            pending.add(change.stream().map(edit -> new Edit(edit.directory().twin(twins), edit.name(),
+                    edit.inode() == null ? null : edit.inode().twin(twins))).toList());
+        }
     }
 
     void clear() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -96,6 +97,16 @@ public final class SimulatedDisk {
         Set<Inode.File> files = new LinkedHashSet<>();
         revert(top, files);
         files.forEach(file -> file.losePower(random));
+    }
+
+    /** One of the states in which a power loss would leave this disk, which is not touched. Use it at once. */
+    public SimulatedDisk afterPowerLoss() {
+        var twin = new SimulatedDisk(random, () -> false);
+        Map<Inode, Inode> twins = new HashMap<>();
+        twin.top = top.twin(twins);
+        twin.names.imitate(names, twins);
+        twin.losePower();
+        return twin;
     }
 
     public Snapshot snapshot() {

@@ -58,6 +58,7 @@ final class DiskAccidents {
         if (inDoubt > cluster.plan.replicas() / 2 || foreign.contains(id) || !images.containsKey(id))
             return Optional.empty();
         forgetful.add(id);
+        cluster.invariants.excuseLoss(id);
         Machine machine = cluster.machine(id);
         List<Image> old = images.get(id);
         Image image = old.get(random.nextInt(old.size()));
@@ -104,6 +105,7 @@ final class DiskAccidents {
 
     private Machine stopped(int id) {
         cluster.invariants.excuse(id, Excuse.FOREIGN_DISK);
+        cluster.invariants.excuseLoss(id);
         cluster.machine(id).kill();
         return cluster.machine(id);
     }
@@ -112,7 +114,7 @@ final class DiskAccidents {
         rotten.add(id);
         cluster.invariants.excuse(id, Excuse.ROTTEN);
         Machine machine = cluster.machine(id);
-        Path data = NodeProcess.directoryOn(machine).data();
+        Path data = NodeProcess.directoryOn(machine.disk()).data();
         for (int left = random.nextInt(1, 4); left > 0; left--)
             cluster.diary.note("rot in " + machine.disk().rot(file -> file.startsWith(data)));
     }

@@ -1,7 +1,11 @@
 package org.payledger.tools.simulation;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -41,6 +45,7 @@ final class Invariants {
     private final Cluster cluster;
     private final Diary diary;
     private final Map<Integer, Set<Excuse>> excuses = new HashMap<>();
+    private final Set<Integer> amnesiacs = new HashSet<>();
     private final Map<Place, State> states = new HashMap<>();
 
     Invariants(Cluster cluster) {
@@ -50,6 +55,11 @@ final class Invariants {
 
     void excuse(int node, Excuse excuse) {
         excusesOf(node).add(excuse);
+    }
+
+    /** From now on this node's disk may lack what it once held. */
+    void excuseLoss(int node) {
+        amnesiacs.add(node);
     }
 
     void watch(NodeProcess node) {
@@ -92,7 +102,24 @@ final class Invariants {
         diary.require(status.appliedIndex() >= before.appliedIndex(), "A serving replica never goes back", what);
         if (status.appliedIndex() > before.appliedIndex() && status.appliedIndex() % cluster.plan.probeEvery() == 0) {
             compare(node, host);
+            if (status.phase() == Phase.LEADING) checkDurable(host.number(), status);
         }
+    }
+
+    /** Half of an even number of voters is enough, since one of them may be on its way out. */
+    private void checkDurable(int shard, ReplicaStatus leader) {
+        List<Integer> holders = new ArrayList<>();
+        for (int voter : leader.members()) {
+            try {
+                if (amnesiacs.contains(voter) || Durability.survivingIndex(cluster.machine(voter), shard) >= leader.appliedIndex()) {
+                    holders.add(voter);
+                }
+            } catch (IOException damage) {
+                diary.fail("A power loss damages nothing", "node " + voter + ": " + damage.getMessage(), damage);
+            }
+        }
+        diary.require(2 * holders.size() >= leader.members().size(), "What is applied is on a majority's disks",
+                () -> "shard " + shard + " " + leader + " is only on " + holders);
     }
 
     private void judgeProblem(NodeProcess node, ReplicaStatus status, Supplier<String> what) {

@@ -32,6 +32,7 @@ import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.SimulatedProcess;
+import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.storage.Storage;
 import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
@@ -51,7 +52,7 @@ final class NodeProcess {
         this.id = id;
         this.machine = machine;
         this.process = process;
-        NodeDirectory directory = directoryOn(machine);
+        NodeDirectory directory = directoryOn(machine.disk());
         Disk.createDirectories(directory.data());
         maps = Maps.load(directory);
         var chart = new MapChart(maps);
@@ -71,14 +72,14 @@ final class NodeProcess {
         });
     }
 
-    static NodeDirectory directoryOn(Machine machine) {
-        return new NodeDirectory(machine.disk().root().resolve("node"));
+    static NodeDirectory directoryOn(SimulatedDisk disk) {
+        return new NodeDirectory(disk.root().resolve("node"));
     }
 
     /** Writes what {@code init} would, and founds the shards that a new cluster's map gives the node. */
     static void install(int id, Machine machine, ClusterMap map, boolean founder, RandomGenerator random)
             throws IOException {
-        NodeDirectory directory = directoryOn(machine);
+        NodeDirectory directory = directoryOn(machine.disk());
         Disk.createDirectories(directory.data());
         Disk.replace(directory.firstMap(), ConfigFiles.MAPPER.writeValueAsBytes(map));
         for (int shard : founder ? map.shardsOn(id) : List.<Integer>of()) {

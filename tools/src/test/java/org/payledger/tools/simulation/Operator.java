@@ -147,7 +147,7 @@ final class Operator {
 
     private void order(int id, int shard) {
         try {
-            Consensus.forceQuorum(NodeProcess.directoryOn(cluster.machine(id)).consensus(), shard);
+            Consensus.forceQuorum(NodeProcess.directoryOn(cluster.machine(id).disk()).consensus(), shard);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -17,6 +17,9 @@ import org.payledger.tools.chaos.history.History;
  * with its whole log, and leaves its requests and its feed in the working directory.
  */
 final class Seeds {
+    /** With a step of as many as there are faults, every seed includes the same {@link Fault}. */
+    private static final long STEP = Long.getLong("simulation.step", 1);
+
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
     private long passed;
     private long failed;
@@ -35,18 +38,18 @@ final class Seeds {
         seeds.run(first, count, arguments.length > 2 ? Long.parseLong(arguments[2]) : 20);
         System.out.println(seeds);
         Set<Rare> missed = EnumSet.allOf(Rare.class);
-        missed.removeIf(state -> seeds.passed < 1000 || seeds.reached.containsKey(state));
+        missed.removeIf(state -> seeds.passed < 1000 || STEP > 1 || seeds.reached.containsKey(state));
         if (!missed.isEmpty()) System.out.println("No seed reached " + missed);
         System.exit(seeds.failed == 0 && missed.isEmpty() ? 0 : 1);
     }
 
     /** Seeds start in order, so the first failure says how many seeds a bug needs. */
     private void run(long first, long count, long mostFailures) {
-        var next = new AtomicLong(first);
+        var next = new AtomicLong();
         IntStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(_ -> {
-            for (long seed; (seed = next.getAndIncrement()) < first + count && failures() < mostFailures;) {
+            for (long turn; (turn = next.getAndIncrement()) < count && failures() < mostFailures;) {
                 try {
-                    add(Run.of(seed));
+                    add(Run.of(first + turn * STEP));
                 } catch (AssertionError failure) {
                     add(failure);
                 }
