@@ -30,7 +30,7 @@ public record StoredFile(String name, long bytes, long checksum) {
         CRC32 low = new CRC32();
         long bytes = 0;
         try (FileChannel file = FileChannel.open(root.resolve(name))) {
-            ByteBuffer buffer = ByteBuffer.allocate(256 << 10);
+            ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(file.size(), 1, 256 << 10));
             for (int read; (read = file.read(buffer.clear())) >= 0; bytes += read) {
                 high.update(buffer.array(), 0, read);
                 low.update(buffer.array(), 0, read);

@@ -28,7 +28,7 @@ final class DiskChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer into, long offset) throws IOException {
-        disk.beforeRead();
+        disk.beforeReadingBytes();
         return file().read(into, Math.toIntExact(offset));
     }
 

@@ -34,6 +34,7 @@ public final class SimulatedDisk {
     private final DiskFileSystem fileSystem = new DiskFileSystem(new DiskProvider(this));
     private Inode.Directory top = new Inode.Directory();
     private Predicate<Path> failing = _ -> false;
+    private BooleanSupplier unreadable = () -> false;
     private boolean full;
     private int operationsToCrash;
     private @Nullable Runnable crash;
@@ -59,6 +60,11 @@ public final class SimulatedDisk {
     /** Lets a power loss keep any of a directory's unsynced changes of different names, as POSIX allows. */
     public void reorderNames() {
         names.reorder();
+    }
+
+    /** Makes each read of a file's bytes fail if this says so. */
+    public void failReads(BooleanSupplier when) {
+        unreadable = when;
     }
 
     /** While the disk is full, no file can be made or grow. */
@@ -135,6 +141,11 @@ public final class SimulatedDisk {
 
     DiskFileSystem fileSystem() {
         return fileSystem;
+    }
+
+    void beforeReadingBytes() throws IOException {
+        beforeRead();
+        if (unreadable.getAsBoolean()) throw new IOException("Input/output error");
     }
 
     void beforeRead() {

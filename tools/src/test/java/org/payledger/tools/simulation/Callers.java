@@ -70,6 +70,10 @@ final class Callers implements Caller {
             if (abandoned) return;
             abandoned = true;
             deadline.cancel();
+            if (cluster.lostWrites && reply.equals(GatewayApi.NAMES_LOST_ID)) {
+                open.remove(call);
+                return;
+            }
             if (reply.unknown()) {
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));

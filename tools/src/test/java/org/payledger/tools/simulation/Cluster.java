@@ -40,6 +40,8 @@ final class Cluster {
     final Plan plan;
     final Diary diary;
     final Invariants invariants;
+    /** Whether an operator has given up acknowledged writes. */
+    boolean lostWrites;
 
     private final RandomGenerator random;
     /** The map that each node was installed with. */
@@ -90,6 +92,7 @@ final class Cluster {
         disk.erase();
         disk.remount();
         disk.setFull(false);
+        disk.failReads(() -> false);
         disk.failWrites(_ -> false);
         install(id, Objects.requireNonNull(installed.get(id)), false);
     }

@@ -39,13 +39,14 @@ import org.payledger.tools.chaos.history.Views;
 
 /** Answers the fault test's operations from a gateway, with the statuses and the fields that the HTTP API would give. */
 record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
+    static final Reply NAMES_LOST_ID = unavailable("the id was lost");
+
     /** Fails only where the API would answer 400 or 500. */
     CompletableFuture<Reply> answer(Operation operation) {
         return start(operation).exceptionallyCompose(failure -> {
-            boolean unknown = failure instanceof Unavailable || failure.getCause() instanceof Unavailable;
-            return unknown
-                    ? completedFuture(reply(503, false, new Views.Problem(failure.getMessage() + "", true)))
-                    : CompletableFuture.failedFuture(failure);
+            Throwable cause = failure instanceof Unavailable ? failure : failure.getCause();
+            if (!(cause instanceof Unavailable unknown)) return CompletableFuture.failedFuture(failure);
+            return completedFuture(unknown.namesLostId() ? NAMES_LOST_ID : unavailable("" + unknown.getMessage()));
         });
     }
 
@@ -167,6 +168,10 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     private static <T> Reply found(Optional<T> found, Reason otherwise, Function<T, Object> view) {
         return found.map(value -> reply(200, false, view.apply(value)))
                 .orElseGet(() -> refusal(Refusal.of(otherwise), false));
+    }
+
+    private static Reply unavailable(String why) {
+        return reply(503, false, new Views.Problem(why, true));
     }
 
     private static Reply refusal(Refusal refusal, boolean replayed) {

@@ -1,6 +1,7 @@
 package org.payledger.tools.simulation;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -158,6 +159,8 @@ final class Invariants {
                     () -> place + ": " + other + " and " + state);
         } catch (DamagedStore damage) {
             if (!excusesOf(node.id).contains(Excuse.ROTTEN)) throw damage;
+        } catch (UncheckedIOException failure) {
+            if (!excusesOf(node.id).contains(Excuse.DISK_ERRORS)) throw failure;
         } catch (CancellationException _) {
             // The store was closed meanwhile.
         }

@@ -34,7 +34,7 @@ final class Nemesis {
         scheduler = cluster.scheduler;
         network = cluster.simulation.network();
         random = scheduler.random().split();
-        faults = List.copyOf(cluster.plan.faults());
+        faults = cluster.plan.faults().stream().filter(fault -> fault != Fault.FORCED_QUORUM_WITH_LOSS).toList();
         operator = new Operator(cluster, traffic);
         disks = new DiskAccidents(cluster);
     }
@@ -47,7 +47,15 @@ final class Nemesis {
         if (random.nextBoolean()) older.forEach(this::end);
     }
 
+    /** Forces a quorum that loses writes, if the plan has that. */
+    void strikeLast() {
+        if (cluster.plan.faults().contains(Fault.FORCED_QUORUM_WITH_LOSS) && !disks.mayHideDamage()) {
+            whenWell(() -> operator.forceQuorum(true));
+        }
+    }
+
     private void strikeOnce() {
+        if (faults.isEmpty()) return;
         Fault fault = faults.get(random.nextInt(faults.size()));
         List<Integer> leaders = cluster.leadersOf(random.nextInt(cluster.plan.shards()));
         int id = !leaders.isEmpty() && random.nextBoolean() ? leaders.getFirst() : anyNode();
@@ -59,9 +67,7 @@ final class Nemesis {
             case QUICK_RESTART -> restart(id);
             case GENTLE_STOP -> stopGently(id);
             case POWER_LOSS -> inflict(machine::losePower, () -> cluster.start(id));
-            case CRASH_IN_A_WRITE ->
-                inflict(() -> machine.crashAfter(random.nextInt(1 << random.nextInt(8)), random.nextBoolean()),
-                        () -> revive(id));
+            case CRASH_IN_A_WRITE -> crash(id);
             case BLACKOUT -> blackout();
             case PAUSE -> pause(machine.process());
             case ISOLATION -> split(other -> other == id);
@@ -87,8 +93,10 @@ final class Nemesis {
             case ADD_SHARDS -> operator.addShards();
             case NEEDLESS_ORDER -> whenWell(() -> operator.orderNeedlessly(id));
             case FORCED_QUORUM -> whenWell(() -> {
-                if (!disks.mayHideDamage()) operator.forceQuorum();
+                if (!disks.mayHideDamage()) operator.forceQuorum(false);
             });
+            case FORCED_QUORUM_WITH_LOSS -> throw new IllegalStateException("it comes only at the end");
+            case FAILING_READS -> failReads(id, 1 << random.nextInt(7));
         }
     }
 
@@ -133,6 +141,12 @@ final class Nemesis {
     private void restart(int id) {
         cluster.machine(id).kill();
         cluster.start(id);
+    }
+
+    /** In the middle of its usual work, or of its recovery. */
+    private void crash(int id) {
+        if (random.nextInt(3) == 0) restart(id);
+        inflict(() -> cluster.machine(id).crashAfter(random.nextInt(1 << random.nextInt(8)), random.nextBoolean()), () -> revive(id));
     }
 
     private void revive(int id) {
@@ -187,6 +201,11 @@ final class Nemesis {
     private void failWrites(int id, int oneIn) {
         hurt(id, Excuse.DISK_ERRORS,
                 on -> cluster.machine(id).disk().failWrites(_ -> on && random.nextInt(oneIn) == 0));
+    }
+
+    private void failReads(int id, int oneIn) {
+        hurt(id, Excuse.DISK_ERRORS, on -> cluster.machine(id).disk().failReads(() -> on && random.nextInt(oneIn) == 0));
+        if (random.nextBoolean()) restart(id);
     }
 
     private void hurt(int id, Excuse excuse, Consumer<Boolean> fault) {

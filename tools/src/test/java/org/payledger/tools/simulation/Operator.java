@@ -82,22 +82,27 @@ final class Operator {
     }
 
     /**
-     * Loses a shard's majority under load, forces every shard that lacks one, and lets the lost nodes return. The model
-     * allows no loss, so the power fails at a moment when survivors have applied all that anybody has.
+     * Loses a shard's majority under load, forces every shard that lacks one, and lets the lost nodes return.
+     *
+     * @param withLoss whether the survivors are cut off first. If not, the power fails at a moment when they have applied
+     *        all that anybody has
      */
-    void forceQuorum() {
+    void forceQuorum(boolean withLoss) {
+        if (withLoss && random.nextBoolean()) addShards();
         ClusterMap map = cluster.map();
-        List<Integer> lost = new ArrayList<>(map.holdersOf(random.nextInt(map.placements().size())));
+        List<Integer> lost = new ArrayList<>(map.holdersOf(random.nextInt(cluster.plan.shards())));
         Collections.shuffle(lost, random);
         lost.subList(0, random.nextInt(1, map.replicas() / 2 + 1)).clear();
         List<Integer> stuck = IntStream.range(0, map.placements().size()).boxed().filter(
                 shard -> map.holdersOf(shard).stream().filter(lost::contains).count() > map.replicas() / 2).toList();
         traffic.burst(50);
         scheduler.runFor(Duration.ofMillis(random.nextInt(60)));
-        if (!scheduler.runUntil(() -> stuck.stream().allMatch(shard -> survives(shard, map, lost)), PATIENCE)) return;
+        if (withLoss) fallBehind(lost);
+        else if (!scheduler.runUntil(() -> stuck.stream().allMatch(shard -> survives(shard, map, lost)), PATIENCE)) return;
         List<Integer> before = IntStream.range(0, map.placements().size()).mapToObj(this::forcedQuorums).toList();
         cluster.diary.note("nodes " + lost + " are lost, and with them the quorums of " + stuck);
         lost.forEach(id -> cluster.machine(id).losePower());
+        cluster.simulation.network().heal();
         traffic.burst(5000);
         scheduler.runFor(Duration.ofMillis(random.nextInt(500, 6000)));
         BooleanSupplier forced = () -> stuck.stream().allMatch(shard -> forcedQuorums(shard) > before.get(shard));
@@ -115,6 +120,16 @@ final class Operator {
             cluster.start(id);
         }
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
+    }
+
+    /** The others are cut off from the doomed nodes, which go on with the shards where they are a majority. */
+    private void fallBehind(List<Integer> doomed) {
+        cluster.lostWrites = true;
+        cluster.ids().stream().filter(id -> !doomed.contains(id))
+                .forEach(id -> doomed.forEach(other -> cluster.simulation.network().cut(id, other)));
+        for (int left = 3; left > 0; left--)
+            traffic.burst(1000);
+        scheduler.runFor(Duration.ofMillis(random.nextInt(1500)));
     }
 
     /** A change begins seconds after its command and is soon over, so traffic and faults would seldom meet it by chance. */

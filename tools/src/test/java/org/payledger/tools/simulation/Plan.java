@@ -27,7 +27,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         var people = new Population(3, 2, random.nextInt(1, 5), random.nextInt(1, 4), random.nextInt(2, 12));
         Set<Fault> faults = EnumSet.of(Fault.values()[Math.floorMod(seed, Fault.values().length)]);
         for (int left = random.nextInt(1 << random.nextInt(1, 4)); left > 0; left--)
-            faults.add(Fault.values()[random.nextInt(Fault.values().length)]);
+            faults.add(Fault.values()[random.nextInt(Fault.FORCED_QUORUM_WITH_LOSS.ordinal())]);
         // Most accidents do harm only while some replica is behind.
         if (random.nextInt(4) != 0)
             faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));

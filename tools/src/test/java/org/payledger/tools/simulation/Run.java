@@ -54,21 +54,26 @@ final class Run {
         History history = traffic.history(List.of());
         try {
             endure();
-            history = traffic.readBack();
+            if (cluster.lostWrites) traffic.checkAftermath();
+            else history = traffic.readBack();
             cluster.invariants.compareAll();
             runFor(50);
         } finally {
             evidence.accept(history);
         }
+        if (!cluster.lostWrites) judge(history);
+        Scheduler scheduler = cluster.scheduler;
+        return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
+                Duration.ofNanos(scheduler.nowNanos()));
+    }
+
+    private void judge(History history) {
         var findings = new Findings();
         Checker.check(history, findings);
         // Jumps of a few days are followed, and may add up.
         DateCheck.run(history.feed(), Machine.START.plus(Duration.ofDays(100)), findings);
         if (!findings.broken().isEmpty()) throw new AssertionError(findings.evidence(2));
         Rare.findIn(history, cluster);
-        Scheduler scheduler = cluster.scheduler;
-        return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
-                Duration.ofNanos(scheduler.nowNanos()));
     }
 
     private void endure() {
@@ -83,11 +88,12 @@ final class Run {
             traffic.burst(pauseMillis);
             runFor(random.nextLong(pauseMillis));
         }
+        nemesis.strikeLast();
         nemesis.relent();
         traffic.settle();
         cluster.demand("a cluster that is well", cluster::isWell);
-        // Long enough for the last short hold to expire, and for debt to be repaid.
-        runFor(3000);
+        // Long enough for the last short hold to expire, and for debt to be repaid or a loss to be mended.
+        runFor(cluster.lostWrites ? 15_000 : 3000);
     }
 
     private void runFor(long millis) {

@@ -93,6 +93,13 @@ final class Traffic {
         return history(feed.join());
     }
 
+    /** In place of {@link #readBack}, after a loss. */
+    void checkAftermath() {
+        CompletableFuture<List<List<Views.Transaction>>> feed = readers.everything(random);
+        cluster.demand("the feed", feed::isDone);
+        new Aftermath(cluster, callers).check(feed.join());
+    }
+
     History history(List<List<Views.Transaction>> feed) {
         return new History(recorder.exchanges(), recorder.listings(), feed);
     }
@@ -107,7 +114,7 @@ final class Traffic {
         });
     }
 
-    private static Transfer payOut(OpenAccount account, long amount) {
+    static Transfer payOut(OpenAccount account, long amount) {
         return new Transfer("last " + amount + " of " + account.id(), account.id(), "funding:" + account.currency(),
                 amount, account.currency());
     }
