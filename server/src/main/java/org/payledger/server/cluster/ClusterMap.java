@@ -94,6 +94,11 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 && placements.stream().allMatch(Placement::isSettled) && areSlotsEven();
     }
 
+    /** The slots as they will be when the present move has ended. */
+    public SlotMap slotsAfterMove() {
+        return moving == null ? slots : slots.assign(moving.from(), moving.to(), moving.target());
+    }
+
     public boolean areSlotsEven() {
         return moving == null && slotsToMove() == 0;
     }

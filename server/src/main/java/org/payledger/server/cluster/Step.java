@@ -33,6 +33,10 @@ sealed interface Step {
         List<Integer> goal = now.goal();
         Integer joining = now.joining();
         if (joining != null) {
+            // A forced quorum has dropped it. The newcomer may be down, or may be a founder that waits for this one.
+            Optional<Integer> dropped = now.members().stream()
+                    .filter(node -> goal.contains(node) && !voters.contains(node) && answering.test(node)).findFirst();
+            if (dropped.isPresent()) return dropped.map(Add::new);
             boolean awaited = map.isFounding(shard) && now.holders().stream()
                     .anyMatch(node -> node != self && goal.contains(node) && !fitToLead.test(node));
             if (voters.contains(joining)) {

@@ -82,7 +82,9 @@ public final class Node {
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
                 new SlotSpreader(cluster, background, this::leadsFirstShard)::run);
-        maintenance = new Maintenance(loop, hosts, background.gateway());
+        // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
+        maintenance = new Maintenance(loop, hosts,
+                new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slotsAfterMove()));
     }
 
     /** Starts to gossip, and to tell those who ask how this node is. */

@@ -82,6 +82,14 @@ class StepTest {
     }
 
     @Test
+    void takesBackTheMembersThatAForcedQuorumDroppedWhoeverIsJoining() {
+        ClusterMap founding = SIX.withShards(5).with(4, Placement.founding(List.of(0, 1, 2)));
+        assertThat(Step.next(founding, 4, 0, List.of(0, 2), _ -> true, node -> node != 1)).contains(new Step.Add(1));
+        ClusterMap copying = SIX.with(0, new Placement(List.of(0, 1, 2), 3, List.of(0, 1, 3)));
+        assertThat(Step.next(copying, 0, 0, List.of(0), node -> node != 3, _ -> false)).contains(new Step.Add(1));
+    }
+
+    @Test
     void copiesOneShardAtATimeToANode() {
         List<Integer> voters = List.of(0, 1, 2);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));

@@ -34,7 +34,8 @@ record Aftermath(Cluster cluster, Callers callers) {
         shown.forEach((account, read) -> {
             long available = Math.max(0, read.available());
             assertThat(payOut(account, available + 1).status()).as("spending more than %s", read).isEqualTo(402);
-            if (available > 0) assertThat(payOut(account, available).status()).as("spending all of %s", read).isEqualTo(201);
+            if (available > 0)
+                assertThat(payOut(account, available).status()).as("spending all of %s", read).isEqualTo(201);
         });
     }
 

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Invalid;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -41,10 +42,12 @@ import org.payledger.tools.chaos.history.Views;
 record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
     static final Reply NAMES_LOST_ID = unavailable("the id was lost");
 
-    /** Fails only where the API would answer 400 or 500. */
+    /** Fails only where the API would answer 500. */
     CompletableFuture<Reply> answer(Operation operation) {
         return start(operation).exceptionallyCompose(failure -> {
-            Throwable cause = failure instanceof Unavailable ? failure : failure.getCause();
+            Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+            if (cause instanceof Invalid)
+                return completedFuture(reply(400, false, new Views.Problem("" + cause, false)));
             if (!(cause instanceof Unavailable unknown)) return CompletableFuture.failedFuture(failure);
             return completedFuture(unknown.namesLostId() ? NAMES_LOST_ID : unavailable("" + unknown.getMessage()));
         });

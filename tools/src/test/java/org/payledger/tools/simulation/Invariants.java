@@ -112,7 +112,8 @@ final class Invariants {
         List<Integer> holders = new ArrayList<>();
         for (int voter : leader.members()) {
             try {
-                if (amnesiacs.contains(voter) || Durability.survivingIndex(cluster.machine(voter), shard) >= leader.appliedIndex()) {
+                if (amnesiacs.contains(voter)
+                        || Durability.survivingIndex(cluster.machine(voter), shard) >= leader.appliedIndex()) {
                     holders.add(voter);
                 }
             } catch (IOException damage) {

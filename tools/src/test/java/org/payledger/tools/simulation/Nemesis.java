@@ -146,7 +146,8 @@ final class Nemesis {
     /** In the middle of its usual work, or of its recovery. */
     private void crash(int id) {
         if (random.nextInt(3) == 0) restart(id);
-        inflict(() -> cluster.machine(id).crashAfter(random.nextInt(1 << random.nextInt(8)), random.nextBoolean()), () -> revive(id));
+        inflict(() -> cluster.machine(id).crashAfter(random.nextInt(1 << random.nextInt(8)), random.nextBoolean()),
+                () -> revive(id));
     }
 
     private void revive(int id) {
@@ -204,7 +205,8 @@ final class Nemesis {
     }
 
     private void failReads(int id, int oneIn) {
-        hurt(id, Excuse.DISK_ERRORS, on -> cluster.machine(id).disk().failReads(() -> on && random.nextInt(oneIn) == 0));
+        hurt(id, Excuse.DISK_ERRORS,
+                on -> cluster.machine(id).disk().failReads(() -> on && random.nextInt(oneIn) == 0));
         if (random.nextBoolean()) restart(id);
     }
 

@@ -98,7 +98,8 @@ final class Operator {
         traffic.burst(50);
         scheduler.runFor(Duration.ofMillis(random.nextInt(60)));
         if (withLoss) fallBehind(lost);
-        else if (!scheduler.runUntil(() -> stuck.stream().allMatch(shard -> survives(shard, map, lost)), PATIENCE)) return;
+        else if (!scheduler.runUntil(() -> stuck.stream().allMatch(shard -> survives(shard, map, lost)), PATIENCE))
+            return;
         List<Integer> before = IntStream.range(0, map.placements().size()).mapToObj(this::forcedQuorums).toList();
         cluster.diary.note("nodes " + lost + " are lost, and with them the quorums of " + stuck);
         lost.forEach(id -> cluster.machine(id).losePower());

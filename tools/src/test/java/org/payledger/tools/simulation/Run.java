@@ -55,7 +55,8 @@ final class Run {
         try {
             endure();
             if (cluster.lostWrites) traffic.checkAftermath();
-            else history = traffic.readBack();
+            else
+                history = traffic.readBack();
             cluster.invariants.compareAll();
             runFor(50);
         } finally {
