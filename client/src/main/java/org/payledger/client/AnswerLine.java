@@ -7,9 +7,8 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * One answer of a stream. The API fixes the order of its fields, so the thread that reads the socket finds them without
@@ -32,9 +31,10 @@ record AnswerLine(long id, int status, boolean replayed, byte[] body) {
         return lines;
     }
 
-    Reply reply(URI node, Predicate<JsonNode> isAnswer) {
+    Reply reply(URI node) {
+        if (status / 100 == 2) return new Reply(node, status, MissingNode.getInstance(), body, replayed, false);
         try {
-            return Reply.of(node, status, Json.TREES.readTree(body), replayed, isAnswer);
+            return Reply.of(node, status, Json.MAPPER.readTree(body), replayed, answer -> false);
         } catch (JacksonException e) {
             return Reply.foreign(node, status);
         }

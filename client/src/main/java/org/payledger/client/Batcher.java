@@ -143,7 +143,7 @@ final class Batcher {
         boolean split = (whole.status() == 400 || whole.status() == 413) && batch.size() > 1;
         for (int i = 0; i < batch.size(); i++) {
             Item item = batch.get(i);
-            Reply reply = whole.succeeded() ? part(whole, i, item.errand()) : whole;
+            Reply reply = whole.succeeded() ? part(whole, i) : whole;
             if (whole.copied()) item.errand().resent();
             if (split) {
                 enqueue(new Item(item.json(), item.errand(), true));
@@ -154,9 +154,9 @@ final class Batcher {
         }
     }
 
-    private static Reply part(Reply whole, int index, Errand errand) {
+    private static Reply part(Reply whole, int index) {
         JsonNode result = whole.body().path("results").path(index);
         return Reply.of(whole.node(), result.path("status").intValue(0), result.path("body"),
-                result.path("replayed").booleanValue(false), errand::isAnswer);
+                result.path("replayed").booleanValue(false), JsonNode::isObject);
     }
 }

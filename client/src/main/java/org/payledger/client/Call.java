@@ -7,10 +7,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
-import tools.jackson.databind.JsonNode;
 
 /** One request, from its first attempt to its outcome. It decides when to try again, and when to stop. */
 final class Call<T> {
@@ -20,7 +18,7 @@ final class Call<T> {
     final long deadlineNanos;
     private final Transport transport;
     private final Duration timeout;
-    private final Function<JsonNode, T> parser;
+    private final Shape<T> shape;
     private final Runnable whenEnded;
     private final CompletableFuture<Outcome<T>> outcome = new CompletableFuture<>();
     private volatile @Nullable Problem lastProblem;
@@ -29,10 +27,10 @@ final class Call<T> {
     private Set<URI> rejectedBy = Set.of();
 
     /** @param whenEnded runs once, before the caller's callbacks, or when the caller cancels */
-    Call(Transport transport, Duration timeout, Function<JsonNode, T> parser, Runnable whenEnded) {
+    Call(Transport transport, Duration timeout, Shape<T> shape, Runnable whenEnded) {
         this.transport = transport;
         this.timeout = timeout;
-        this.parser = parser;
+        this.shape = shape;
         this.whenEnded = whenEnded;
         deadlineNanos = System.nanoTime() + timeout.toNanos();
         outcome.whenComplete((result, failure) -> end());
@@ -90,7 +88,9 @@ final class Call<T> {
         Outcome<T> verdict;
         if (reply.succeeded()) {
             try {
-                verdict = new Outcome.Applied<>(parser.apply(reply.body()), reply.replayed());
+                byte[] unread = reply.unread();
+                verdict = new Outcome.Applied<>(unread == null ? shape.read(reply.body()) : shape.read(unread),
+                        reply.replayed());
             } catch (RuntimeException e) {
                 return false;
             }

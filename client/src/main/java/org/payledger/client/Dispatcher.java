@@ -17,7 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Problem;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * Turns writes, notifications and look-ups into {@linkplain Errand errands}. Each travels on a stream if one is open, and
@@ -31,10 +31,6 @@ final class Dispatcher {
 
     /** A write as a batch or a stream has it. */
     record Write(String path, @Nullable String key, Object body) {}
-
-    private record Signed(String path, Map<String, String> headers, String body) {}
-
-    private record Get(String method, String path) {}
 
     private final Transport transport;
     private final Map<String, String> bearer;
@@ -67,50 +63,48 @@ final class Dispatcher {
         return bearer;
     }
 
-    /** @param minimal whether the parser needs only the id */
-    <T> CompletableFuture<Outcome<T>> write(Write write, int target, boolean minimal, Duration timeout,
-            Function<JsonNode, T> parser, Runnable whenResent) {
+    <T> CompletableFuture<Outcome<T>> write(Write write, int target, Duration timeout,
+            Shape<T> shape, Runnable whenResent) {
         byte[] json = Json.MAPPER.writeValueAsBytes(write);
-        return admit(pendingWrites, timeout, parser, call -> new Batched(call, target, whenResent, writes, json, "id") {
+        return admit(pendingWrites, timeout, shape, call -> new Batched(call, target, whenResent, writes, json) {
             @Override
             void writeFields(ByteArrayOutputStream line) {
-                if (minimal) line.writeBytes(MINIMAL);
+                if (shape.equals(Shape.ID)) line.writeBytes(MINIMAL);
                 line.write(json, 1, json.length - 1);
             }
         });
     }
 
     <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout,
-            Function<JsonNode, T> parser) {
+            Shape<T> shape) {
         if (signer == null) throw new IllegalStateException("build the client with a webhook secret");
         byte[] json = Json.MAPPER.writeValueAsBytes(notification);
         String key = notification.paymentKey();
         int target = key == null ? Targets.id(notification.payment()) : Targets.key(key);
-        return admit(pendingNotifications, timeout, parser,
-                call -> new Batched(call, target, () -> {}, notifications, json, "status") {
+        return admit(pendingNotifications, timeout, shape,
+                call -> new Batched(call, target, () -> {}, notifications, json) {
                     @Override
                     void writeFields(ByteArrayOutputStream line) {
-                        writeFieldsOf(new Signed("/v1/notifications", sign(signer, json), new String(json, UTF_8)),
-                                line);
+                        writeSigned(json, line);
                     }
                 });
     }
 
-    /** Reads one thing that has an id. */
-    Call<JsonNode> lookUp(String path, int target, Duration timeout) {
-        Call<JsonNode> call = new Call<>(transport, timeout, answer -> answer, () -> {});
+    /** Reads one thing that has an id. The path is escaped as for a URL, and so needs no escaping in JSON. */
+    <T> Call<T> lookUp(String path, int target, Duration timeout, Shape<T> shape) {
+        Call<T> call = new Call<>(transport, timeout, shape, () -> {});
         new LookUp(call, target, path).send();
         return call;
     }
 
     private <T> CompletableFuture<Outcome<T>> admit(AtomicInteger pending, Duration timeout,
-            Function<JsonNode, T> parser, Function<Call<T>, Errand> errand) {
+            Shape<T> shape, Function<Call<T>, Errand> errand) {
         if (pending.incrementAndGet() > maxPending) {
             pending.decrementAndGet();
             return CompletableFuture.completedFuture(new Outcome.Unknown<>(
                     new Problem(0, "overloaded", "this client already has " + maxPending + " writes pending")));
         }
-        Call<T> call = new Call<>(transport, timeout, parser, pending::decrementAndGet);
+        Call<T> call = new Call<>(transport, timeout, shape, pending::decrementAndGet);
         errand.apply(call).send();
         return call.outcome();
     }
@@ -121,9 +115,15 @@ final class Dispatcher {
                 body);
     }
 
-    private static void writeFieldsOf(Object value, ByteArrayOutputStream line) {
-        byte[] json = Json.MAPPER.writeValueAsBytes(value);
-        line.write(json, 1, json.length - 1);
+    /** It is signed as it leaves, since a signature grows old. The headers' values need no escaping. */
+    private void writeSigned(byte[] notification, ByteArrayOutputStream line) {
+        StringBuilder text = new StringBuilder(256 + 2 * notification.length);
+        text.append("\"path\":\"/v1/notifications\",\"headers\":{");
+        sign(signer, notification)
+                .forEach((name, value) -> text.append('"').append(name).append("\":\"").append(value).append("\","));
+        text.setCharAt(text.length() - 1, '}');
+        JsonStringEncoder.getInstance().quoteAsString(new String(notification, UTF_8), text.append(",\"body\":\""));
+        line.writeBytes(text.append("\"}").toString().getBytes(UTF_8));
     }
 
     /** Each read without a stream needs a connection, so only so many are made at once. */
@@ -148,19 +148,11 @@ final class Dispatcher {
     private abstract class Batched extends Errand {
         private final Batcher batcher;
         private final byte[] item;
-        private final String resultField;
 
-        /** @param resultField a field that every successful answer has */
-        Batched(Call<?> call, int target, Runnable whenResent, Batcher batcher, byte[] item, String resultField) {
+        Batched(Call<?> call, int target, Runnable whenResent, Batcher batcher, byte[] item) {
             super(streams, call, target, whenResent);
             this.batcher = batcher;
             this.item = item;
-            this.resultField = resultField;
-        }
-
-        @Override
-        boolean isAnswer(JsonNode body) {
-            return body.path(resultField).isString();
         }
 
         @Override
@@ -184,12 +176,7 @@ final class Dispatcher {
 
         @Override
         void writeFields(ByteArrayOutputStream line) {
-            writeFieldsOf(new Get("GET", path), line);
-        }
-
-        @Override
-        boolean isAnswer(JsonNode body) {
-            return body.has("id");
+            line.writeBytes(("\"method\":\"GET\",\"path\":\"" + path + "\"}").getBytes(US_ASCII));
         }
 
         @Override
@@ -211,7 +198,7 @@ final class Dispatcher {
         }
 
         void attempt() {
-            Request request = Request.of("GET", path, bearer, new byte[0], this::isAnswer, true);
+            Request request = Request.of("GET", path, bearer, new byte[0], answer -> answer.has("id"), true);
             transport.attempt(request, call.unsettledAttempts(), call.rejectedBy()).thenAcceptAsync(reply -> {
                 endRead();
                 sendWaitingReads();

@@ -3,7 +3,6 @@ package org.payledger.client;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** A write, a notification or a look-up: a call that is safe to repeat, and small enough to share a stream. */
 abstract class Errand {
@@ -24,9 +23,6 @@ abstract class Errand {
 
     /** Writes the fields of its line after the id, and the closing brace. */
     abstract void writeFields(ByteArrayOutputStream line);
-
-    /** Tells the body of the ledger's yes from a gateway's. */
-    abstract boolean isAnswer(JsonNode body);
 
     /** Makes an attempt in a request that ends, for when no stream is open. */
     abstract void sendWithoutStream();

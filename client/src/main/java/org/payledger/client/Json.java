@@ -9,9 +9,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Map;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.EnumNamingStrategies;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -24,21 +24,28 @@ public final class Json {
             .ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     /** Ignores fields that it does not know, so that an old client can talk to a new server. */
-    public static final JsonMapper MAPPER = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
-            .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
-            .withConfigOverride(Map.class, map -> map.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
-            .addModule(new SimpleModule().addSerializer(Instant.class, new TimeWriter()))
-            .build();
+    public static final JsonMapper MAPPER = mapper(new JsonFactory());
 
-    static final ObjectReader TREES = MAPPER.readerFor(JsonNode.class);
+    /** Keeps buffers with each thread, which is cheaper for the client's few, and dearer for a caller's virtual ones. */
+    static final JsonMapper ON_OWN_THREADS = mapper(
+            JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build());
 
     private Json() {}
 
     /** Writes a time as the API does: RFC 3339, in UTC, with microseconds. */
     public static String time(Instant time) {
         return MICROSECONDS.format(time);
+    }
+
+    private static JsonMapper mapper(JsonFactory factory) {
+        return JsonMapper.builder(factory)
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
+                .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+                .withConfigOverride(Map.class,
+                        map -> map.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
+                .addModule(new SimpleModule().addSerializer(Instant.class, new TimeWriter()))
+                .build();
     }
 
     private static final class TimeWriter extends ValueSerializer<Instant> {

@@ -58,16 +58,16 @@ public final class LedgerClient {
     private record Range(BigInteger openingBalance, BigInteger closingBalance, Instant asOf) {}
 
     /** A look-up that is on its way. */
-    private record Question<T>(Call<JsonNode> call, String notFound, Class<T> type) {
+    private record Question<T>(Call<T> call, String notFound) {
         CompletableFuture<Optional<T>> future() {
             return call.outcome().thenApply(this::answer);
         }
 
-        Optional<T> answer(Outcome<JsonNode> outcome) {
-            if (outcome instanceof Outcome.Refused<JsonNode> no && no.problem().code().equals(notFound)) {
+        Optional<T> answer(Outcome<T> outcome) {
+            if (outcome instanceof Outcome.Refused<T> no && no.problem().code().equals(notFound)) {
                 return Optional.empty();
             }
-            return Optional.of(as(type).apply(orThrow(outcome, true)));
+            return Optional.of(orThrow(outcome, true));
         }
     }
 
@@ -102,50 +102,50 @@ public final class LedgerClient {
      * @param whenResent runs before the outcome is known, if the request was sent more than once
      */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account, Runnable whenResent) {
-        return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), false, timeout,
-                as(Account.class), whenResent);
+        return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), timeout,
+                Shape.ACCOUNT, whenResent);
     }
 
     public CompletableFuture<Outcome<Payment>> pay(String key, NewPayment payment) {
-        return write(Query.of("/v1/payments"), key, payment, Payment.class);
+        return write(Query.of("/v1/payments"), key, payment, Shape.PAYMENT);
     }
 
     /** As {@link #pay}, but only the payment's id comes back, which costs the cluster and the client less. */
     public CompletableFuture<Outcome<String>> payForId(String key, NewPayment payment) {
-        return write(Query.of("/v1/payments"), key, payment, true, answer -> answer.path("id").stringValue());
+        return write(Query.of("/v1/payments"), key, payment, Shape.ID);
     }
 
     public CompletableFuture<Outcome<Transfer>> transfer(String key, NewTransfer transfer) {
-        return write(Query.of("/v1/transfers"), key, transfer, Transfer.class);
+        return write(Query.of("/v1/transfers"), key, transfer, Shape.TRANSFER);
     }
 
     public CompletableFuture<Outcome<Transaction>> transact(String key, NewTransaction transaction) {
-        return write(Query.of("/v1/transactions"), key, transaction, Transaction.class);
+        return write(Query.of("/v1/transactions"), key, transaction, Shape.TRANSACTION);
     }
 
     public CompletableFuture<Outcome<Transaction>> reverse(String key, NewReversal reversal) {
-        return write(Query.of("/v1/reversals"), key, reversal, Transaction.class);
+        return write(Query.of("/v1/reversals"), key, reversal, Shape.TRANSACTION);
     }
 
     public CompletableFuture<Outcome<Refund>> refund(String key, NewRefund refund) {
-        return write(Query.of("/v1/refunds"), key, refund, Refund.class);
+        return write(Query.of("/v1/refunds"), key, refund, Shape.REFUND);
     }
 
     public CompletableFuture<Outcome<Hold>> placeHold(String key, NewHold hold) {
-        return write(Query.of("/v1/holds"), key, hold, Hold.class);
+        return write(Query.of("/v1/holds"), key, hold, Shape.HOLD);
     }
 
     public CompletableFuture<Outcome<Payment>> captureHold(String key, String hold, Capture capture) {
-        return write(Query.of("/v1/holds/%s/capture", hold), key, capture, Payment.class);
+        return write(Query.of("/v1/holds/%s/capture", hold), key, capture, Shape.PAYMENT);
     }
 
     public CompletableFuture<Outcome<Hold>> voidHold(String key, String hold) {
-        return write(Query.of("/v1/holds/%s/void", hold), key, Map.of(), Hold.class);
+        return write(Query.of("/v1/holds/%s/void", hold), key, Map.of(), Shape.HOLD);
     }
 
     /** Passes on what a processor said. It needs the {@linkplain ClientBuilder#webhookSecret webhook secret}. */
     public CompletableFuture<Outcome<Receipt>> report(Notification notification) {
-        return dispatcher.report(notification, timeout, as(Receipt.class));
+        return dispatcher.report(notification, timeout, Shape.RECEIPT);
     }
 
     public Optional<Account> account(String id) {
@@ -210,16 +210,16 @@ public final class LedgerClient {
     }
 
     public Optional<Transfer> findTransfer(String id) {
-        return await(ask(Query.of("/v1/transfers/%s", id), Targets.id(id), "transaction_not_found", Transfer.class));
+        return await(ask(Query.of("/v1/transfers/%s", id), Targets.id(id), "transaction_not_found", Shape.TRANSFER));
     }
 
     public Optional<Transaction> transaction(String id) {
         return await(
-                ask(Query.of("/v1/transactions/%s", id), Targets.id(id), "transaction_not_found", Transaction.class));
+                ask(Query.of("/v1/transactions/%s", id), Targets.id(id), "transaction_not_found", Shape.TRANSACTION));
     }
 
     public Optional<Hold> hold(String id) {
-        return await(ask(Query.of("/v1/holds/%s", id), Targets.id(id), "hold_not_found", Hold.class));
+        return await(ask(Query.of("/v1/holds/%s", id), Targets.id(id), "hold_not_found", Shape.HOLD));
     }
 
     /** Takes a snapshot that holds everything acknowledged so far. */
@@ -303,31 +303,26 @@ public final class LedgerClient {
         return call("DELETE", path, new byte[0], fields);
     }
 
-    private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Class<T> type) {
-        return write(path, key, body, false, as(type));
-    }
-
-    private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, boolean minimal,
-            Function<JsonNode, T> parser) {
-        return dispatcher.write(new Write(path.text(), requireNonNull(key, "key"), body), Targets.key(key), minimal,
-                timeout, parser, () -> {});
+    private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Shape<T> shape) {
+        return dispatcher.write(new Write(path.text(), requireNonNull(key, "key"), body), Targets.key(key), timeout,
+                shape, () -> {});
     }
 
     private Question<Account> askAccount(String id, @Nullable Instant asOf) {
         return ask(Query.of("/v1/accounts/%s", id).with("as_of", asOf), Targets.account(id), "account_not_found",
-                Account.class);
+                Shape.ACCOUNT);
     }
 
     private Question<Payment> askPayment(String id) {
-        return ask(Query.of("/v1/payments/%s", id), Targets.id(id), "payment_not_found", Payment.class);
+        return ask(Query.of("/v1/payments/%s", id), Targets.id(id), "payment_not_found", Shape.PAYMENT);
     }
 
     private Question<Payment> askPaymentByKey(String key) {
-        return ask(Query.of("/v1/payments").with("key", key), Targets.key(key), "payment_not_found", Payment.class);
+        return ask(Query.of("/v1/payments").with("key", key), Targets.key(key), "payment_not_found", Shape.PAYMENT);
     }
 
-    private <T> Question<T> ask(Query query, int target, String notFound, Class<T> type) {
-        return new Question<>(dispatcher.lookUp(query.text(), target, timeout), notFound, type);
+    private <T> Question<T> ask(Query query, int target, String notFound, Shape<T> shape) {
+        return new Question<>(dispatcher.lookUp(query.text(), target, timeout, shape), notFound);
     }
 
     private static <T> Optional<T> await(Question<T> question) {
@@ -335,8 +330,8 @@ public final class LedgerClient {
     }
 
     /** With no key, there is no earlier call to allow for: a rejection is final unless an attempt may have had effect. */
-    private static JsonNode orThrow(Outcome<JsonNode> outcome, boolean withoutEffect) {
-        if (withoutEffect && outcome instanceof Outcome.Unknown<JsonNode> unknown
+    private static <T> T orThrow(Outcome<T> outcome, boolean withoutEffect) {
+        if (withoutEffect && outcome instanceof Outcome.Unknown<T> unknown
                 && unknown.lastProblem().isRejection()) {
             throw new LedgerException(unknown.lastProblem(), false);
         }
@@ -358,7 +353,7 @@ public final class LedgerClient {
 
     private JsonNode call(String method, String path, byte[] body, String... fields) {
         if (!path.startsWith("/") || path.startsWith("//")) throw new IllegalArgumentException("not a path: " + path);
-        Call<JsonNode> call = new Call<>(transport, timeout, answer -> answer, () -> {});
+        Call<JsonNode> call = new Call<>(transport, timeout, Shape.ANY, () -> {});
         attempt(call, Request.of(method, path, dispatcher.bearer(), body,
                 answer -> answer.isObject() && !answer.isEmpty() && Arrays.stream(fields).allMatch(answer::has),
                 method.equals("GET")));

@@ -275,11 +275,11 @@ final class Stream {
         transport.execute(() -> {
             for (int i = 0; i < lines.size(); i++) {
                 Sent sent = attempts.get(i);
-                if (sent != null) settle(sent, lines.get(i).reply(node, sent.errand::isAnswer));
+                if (sent != null) settle(sent, lines.get(i).reply(node));
             }
         });
         for (AnswerLine line : lines) {
-            if (line.id() == ROUTES_ID) learn(line.reply(node, body -> body.has("slots")).body());
+            if (line.id() == ROUTES_ID) learn(Json.MAPPER.readTree(line.body()));
         }
     }
 

@@ -92,6 +92,14 @@ class StreamsTest {
     }
 
     @Test
+    void aYesThatIsNotTheLedgersIsNoAnswer() {
+        openStreams();
+        nodes.forEach(node -> node.script = line -> "{\"status\":201,\"body\":{\"amount\":1}}");
+        assertThat(client.withTimeout(Duration.ofMillis(300)).transfer("k", TRANSFER).join())
+                .isInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
     void aCallGoesToItsLeaderAndPastItIfThatCannotAnswer() {
         for (int i = 0; i < 3; i++) {
             nodes.get(i).slots = "[{\"from\":%d,\"to\":%d,\"shard\":%d}]".formatted(6000 * i, 6000 * (i + 1), i);

@@ -76,9 +76,9 @@ class WritesTest {
     @Test
     void aNodeThatIsDownDoesNotHideTheReasonThatAnotherGave() {
         URI node = URI.create("http://localhost");
-        var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false);
+        var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), null, false, false);
         var call = new Call<>(new Transport(List.of(node), null, Duration.ofSeconds(1)), Duration.ofSeconds(1),
-                body -> body, () -> {});
+                Shape.ANY, () -> {});
         call.settle(reason, false, () -> {});
         call.settle(Reply.none(node, "unreachable", "cannot connect"), false, () -> {});
         assertThat(call.outcome().join()).isEqualTo(new Outcome.Unknown<>(reason.problem()));
