@@ -1,5 +1,6 @@
 package org.payledger.consensus;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.runtime.Loop;
 
@@ -51,6 +52,12 @@ public interface Replica<A> {
 
     /** Takes a checkpoint now, besides those that the growth of the log causes. */
     CompletableFuture<Void> checkpoint();
+
+    /**
+     * Reads back the log and the latest checkpoint's manifest, as a restart would, and says what is damaged. A replica
+     * with damage is then rebuilt if it has peers. A lone one goes on, since its state in memory is all there is.
+     */
+    CompletableFuture<Optional<String>> checkFiles();
 
     /**
      * Stops the replica because its state cannot be trusted. It is rebuilt from the others if they can do without it,

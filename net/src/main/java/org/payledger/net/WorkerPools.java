@@ -1,9 +1,9 @@
 package org.payledger.net;
 
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.payledger.runtime.Loop.Workers;
@@ -14,12 +14,15 @@ import org.payledger.runtime.LowPriority;
  * Callers bound how much they have in flight.
  */
 final class WorkerPools implements AutoCloseable {
-    private static final long IDLE_SECONDS = 10;
+    private static final long IDLE_SECONDS = 3;
 
-    private final ExecutorService urgent = Executors
-            .newCachedThreadPool(Thread.ofPlatform().name("disk-", 0).daemon().factory());
-    private final ExecutorService background = new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS,
-            TimeUnit.SECONDS, new SynchronousQueue<>(), LowPriority.threads("background-"));
+    private final ExecutorService urgent = onDemand(Thread.ofPlatform().name("disk-", 0).daemon().factory());
+    private final ExecutorService background = onDemand(LowPriority.threads("background-"));
+
+    private static ExecutorService onDemand(ThreadFactory threads) {
+        return new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(),
+                threads);
+    }
 
     void execute(Workers workers, Runnable work) {
         try {

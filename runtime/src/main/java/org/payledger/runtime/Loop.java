@@ -3,6 +3,7 @@ package org.payledger.runtime;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -66,6 +67,16 @@ public interface Loop extends Executor {
 
     /** Seeded so that no two processes share a sequence, but no good for secrets. Only the loop itself may use it. */
     RandomGenerator random();
+
+    /**
+     * Schedules the next round of periodic work after about its period, at a moment that it shares with other such
+     * work. Waking up is most of what an idle loop costs.
+     */
+    default Timer scheduleRound(long periodNanos, Runnable task) {
+        long grid = Math.clamp(periodNanos, 1, TimeUnit.MILLISECONDS.toNanos(100));
+        long late = Math.floorMod(nanoTime() + periodNanos + grid / 2, grid) - grid / 2;
+        return schedule(periodNanos - late, task);
+    }
 
     /** A future that this loop completes after a delay. */
     default CompletableFuture<Void> after(long delayNanos) {

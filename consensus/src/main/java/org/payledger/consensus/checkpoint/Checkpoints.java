@@ -31,6 +31,7 @@ public record Checkpoints(Path directory) {
     static final String FILES = "files";
     private static final String MANIFEST = "manifest";
     private static final String DRAFT = "draft";
+    private static final long SMALL_FILE_BYTES = 1 << 20;
     private static final SealedFile FORMAT = new SealedFile(0x504c4350, 2);
 
     /**
@@ -43,20 +44,36 @@ public record Checkpoints(Path directory) {
         if (indexes.isEmpty()) return Manifest.NONE;
         // A process that was killed may have left the rename in the page cache.
         Disk.sync(directory);
-        Path file = directoryOf(indexes.getLast()).resolve(MANIFEST);
-        Manifest latest;
+        return open(indexes.getLast(), earlier);
+    }
+
+    /**
+     * Reads a checkpoint's manifest again, and checks its small files. The large ones are links to the state machine's
+     * own, which are not worth reading twice.
+     *
+     * @throws Damaged if a start would
+     */
+    public void check(Manifest manifest, Format earlier) throws IOException {
+        if (manifest.equals(Manifest.NONE)) return;
+        verify(manifest, open(manifest.index(), earlier).files().stream()
+                .filter(file -> file.bytes() <= SMALL_FILE_BYTES).toList());
+    }
+
+    private Manifest open(long index, Format earlier) throws IOException {
+        Path file = directoryOf(index).resolve(MANIFEST);
+        Manifest manifest;
         try {
-            latest = read(file, earlier);
+            manifest = read(file, earlier);
         } catch (DamagedStore _) {
             throw new Damaged(file, "it is missing or fails its checksum");
         }
-        if (latest.index() != indexes.getLast()) throw new Damaged(file, "it describes " + latest.last());
-        for (StoredFile stored : latest.files()) {
-            if (!stored.hasSizeIn(filesOf(latest))) {
-                throw new Damaged(filesOf(latest).resolve(stored.name()), "it is missing or has the wrong size");
+        if (manifest.index() != index) throw new Damaged(file, "it describes " + manifest.last());
+        for (StoredFile stored : manifest.files()) {
+            if (!stored.hasSizeIn(filesOf(manifest))) {
+                throw new Damaged(filesOf(manifest).resolve(stored.name()), "it is missing or has the wrong size");
             }
         }
-        return latest;
+        return manifest;
     }
 
     /** The directory of the state machine's files. */

@@ -161,6 +161,15 @@ public final class Log implements Closeable {
         return entries;
     }
 
+    /**
+     * Tests every checksum, opening each file afresh. Any thread may call it at any time.
+     *
+     * @throws Damaged if the log could not be opened whole again
+     */
+    public void check() throws IOException {
+        files.check();
+    }
+
     /** Writes one batch. The entries replace any that the log has from the first one's index on. */
     public void write(HardState state, long commit, List<Entry> entries) throws IOException {
         List<Change> changes = new ArrayList<>(entries.size() + 2);

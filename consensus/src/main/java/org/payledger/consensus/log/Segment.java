@@ -46,12 +46,16 @@ final class Segment implements Closeable {
 
     /** Reads as much of a range as the file holds. */
     ByteBuffer read(int offset, int length) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(length);
+        return fill(channel, ByteBuffer.allocate(length), offset);
+    }
+
+    /** Reads until the buffer is full or the file ends, and flips the buffer. */
+    static ByteBuffer fill(FileChannel file, ByteBuffer bytes, int offset) throws IOException {
         int read = 0;
         while (read >= 0 && bytes.hasRemaining()) {
             // The JDK keeps, for each thread, a native buffer as large as its largest read.
             ByteBuffer part = bytes.slice(bytes.position(), Math.min(bytes.remaining(), 1 << 20));
-            read = channel.read(part, (long) offset + bytes.position());
+            read = file.read(part, (long) offset + bytes.position());
             bytes.position(bytes.position() + part.position());
         }
         return bytes.flip();

@@ -81,6 +81,21 @@ final class SegmentFiles implements Closeable {
         return followed && used.getFirst().highestIndex < firstIndexKept ? used.getFirst() : null;
     }
 
+    /** Reads back what has been written, and passes over a segment that is retired meanwhile. */
+    void check() throws IOException {
+        for (Segment segment : inUse()) {
+            try {
+                Scan.check(segment, segment.end);
+            } catch (Damaged damage) {
+                if (inUse().contains(segment)) throw damage;
+            }
+        }
+    }
+
+    private synchronized List<Segment> inUse() {
+        return List.copyOf(used);
+    }
+
     synchronized boolean hasSpare() {
         return !spares.isEmpty();
     }

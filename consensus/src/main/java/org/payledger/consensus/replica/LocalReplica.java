@@ -139,6 +139,11 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> checkFiles() {
+        return whileRunning(Run::checkFiles);
+    }
+
+    @Override
     public void halt(String reason) {
         loop.execute(() -> {
             if (run != null) jobs.halt(new Halt(Remedy.DOUBT, reason));
@@ -376,11 +381,11 @@ final class LocalReplica<A> implements Replica<A> {
         });
     }
 
-    private CompletableFuture<Void> whileRunning(Function<Run<A>, CompletableFuture<Void>> action) {
+    private <T> CompletableFuture<T> whileRunning(Function<Run<A>, CompletableFuture<T>> action) {
         return CompletableFuture.supplyAsync(() -> {
             Run<A> running = run;
-            if (running == null) return Jobs.<Void>refusal(NOT_RUNNING);
-            CompletableFuture<Void> begun = action.apply(running);
+            if (running == null) return Jobs.<T>refusal(NOT_RUNNING);
+            CompletableFuture<T> begun = action.apply(running);
             running.handle(() -> {});
             return begun;
         }, loop).thenCompose(begun -> begun);

@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Lineage;
@@ -63,6 +66,42 @@ class HaltTest {
         group.running().forEach(node -> group.node(node).diary().failure = new IllegalStateException("planted"));
         group.write(2);
         group.awaitAgreement();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCheckFindsDamageThatOnlyARestartWouldMeet(boolean inLog) throws IOException {
+        int sick = group.followers().getFirst();
+        group.write(5);
+        group.await("a checkpoint", group.replica(sick).checkpoint()::isDone);
+        group.runFor(500);
+        assertThat(check(group, sick)).isEmpty();
+
+        ReplicaDirectory directory = group.directory(sick);
+        Path file = inLog
+                ? Disk.list(directory.log()).getFirst()
+                : Disk.list(directory.checkpoints().directory()).getFirst().resolve("manifest");
+        group.hurt.add(sick);
+        Group.flipBit(file, 40);
+        assertThat(check(group, sick)).get().asString().contains(file + " is damaged");
+        group.await("a rebuild", () -> String.valueOf(group.status(sick).problem()).contains("catching up"));
+        group.awaitAgreement();
+        assertThat(check(group, sick)).isEmpty();
+    }
+
+    @Test
+    void aLoneReplicaReportsADamagedLogAndGoesOn() throws IOException {
+        Group alone = Group.started(1);
+        alone.write(1);
+        Group.flipBit(Disk.list(alone.directory(0).log()).getFirst(), 40);
+        assertThat(check(alone, 0)).isPresent();
+        alone.write(1);
+    }
+
+    private static Optional<String> check(Group group, int node) {
+        CompletableFuture<Optional<String>> damage = group.replica(node).checkFiles();
+        group.await("the check", damage::isDone);
+        return damage.join();
     }
 
     @Test

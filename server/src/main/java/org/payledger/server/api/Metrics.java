@@ -22,7 +22,7 @@ final class Metrics {
     /** The scrape begins after this call, so it counts whatever the caller has seen happen. */
     synchronized CompletableFuture<Response> scrape() {
         if (next == null) {
-            next = rested.thenApplyAsync(_ -> scrapeNow(), Thread::startVirtualThread);
+            next = rested.thenApplyAsync(_ -> scrapeNow(), Thread.ofPlatform().name("metrics").daemon()::start);
             rested = next.handleAsync((_, _) -> true, CompletableFuture.delayedExecutor(REST_MILLIS,
                     TimeUnit.MILLISECONDS, Runnable::run));
         }

@@ -58,6 +58,11 @@ final class Findings {
         add(kind, subjectOf(recorded), detail);
     }
 
+    /** Takes the outcome of {@link Site#checkLog}. */
+    void addLogDamage(String damage) {
+        add(Finding.Kind.UNREADABLE, "the replicated log", "could not be read at a restart: " + damage);
+    }
+
     void addAccount(Finding.Kind kind, String account, String detail) {
         add(kind, "account " + account, detail);
     }

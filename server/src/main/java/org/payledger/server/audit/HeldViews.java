@@ -29,7 +29,7 @@ final class HeldViews {
         CompletableFuture<StoreView> view = new CompletableFuture<>();
         if (views.putIfAbsent(new Moment(shard, time), view) != null) throw new Unchecked("that time is in use");
         view.orTimeout(ARRIVAL.toMillis(), TimeUnit.MILLISECONDS);
-        CompletableFuture.delayedExecutor(LIFE.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        CompletableFuture.delayedExecutor(LIFE.toMillis(), TimeUnit.MILLISECONDS, Thread.ofPlatform().daemon()::start)
                 .execute(() -> release(shard, time));
         return site.viewAt(shard, time, taken -> {
             if (!view.complete(taken)) taken.close();

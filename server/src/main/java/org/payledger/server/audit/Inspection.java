@@ -84,6 +84,7 @@ final class Inspection {
         start(workers, () -> {
             catchUp();
             view().close();
+            patiently(() -> site.checkLog(shard).join()).ifPresent(findings::addLogDamage);
             keys = new KeyCheck(surelyRetainedAfter(keyHorizon));
             Rights rights = new Rights(site, findings, true);
             Pass pass = new Pass(findings, rights, patiently(() -> site.checkFiles(shard).join()),

@@ -42,6 +42,9 @@ public interface Site {
     /** A check of the files that the local replica uses, or would need to start again. */
     CompletableFuture<FileCheck> checkFiles(int shard);
 
+    /** Reads back the local replica's log and checkpoint, and says what is damaged. The replica sees to its repair. */
+    CompletableFuture<Optional<String>> checkLog(int shard);
+
     /**
      * Appends the account rows that the local store has replaced since the last call and up to a view's last position,
      * or only some of them: keys and rows in turn, oldest first. A new account's row is empty.

@@ -3,6 +3,7 @@ package org.payledger.server.audit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class Watch implements AutoCloseable {
     private @Nullable JournalReader tail;
     private @Nullable Interval interval;
     private @Nullable Pass scrub;
+    private CompletableFuture<?> logCheck = CompletableFuture.completedFuture(true);
     private long scrubMark;
     private long scrubDueNanos = System.nanoTime();
 
@@ -120,11 +122,16 @@ final class Watch implements AutoCloseable {
             if (now - scrubDueNanos < 0) return false;
             scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(), JournalReader.Observer.NONE);
             scrubMark = findings.mark();
+            logCheck = site.checkLog(findings.shard()).thenAccept(damage -> damage.ifPresent(findings::addLogDamage));
             scrubDueNanos = now + SCRUB_PERIOD.toNanos();
         }
         boolean complete = scrub.advance(view, now + budgetNanos * (scrub.suspicious() ? SUSPICION_FACTOR : 1));
         if (!scrub.broken().isEmpty()) broken = scrub.broken();
-        if (!complete) return false;
+        if (!complete || !logCheck.isDone()) return false;
+        if (logCheck.isCompletedExceptionally()) {
+            restartScrub();
+            return false;
+        }
         findings.clearUnconfirmed(scrubMark, SCRUBBED);
         broken = scrub.broken();
         scrub = null;

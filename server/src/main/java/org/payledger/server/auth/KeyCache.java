@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Register;
 import org.payledger.storage.files.SealedFile;
@@ -19,7 +21,9 @@ final class KeyCache implements AutoCloseable {
     private static final Codec<Register> CODEC = Codec.of(Register.class);
 
     private final Path file;
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    private final ExecutorService writer = new ThreadPoolExecutor(0, 1, 1, TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("key-cache").daemon().factory());
 
     KeyCache(Path file) {
         this.file = file;

@@ -124,7 +124,9 @@ final class Revocations {
         if (closed) return;
         waiting.removeIf(waiters -> waiters.confirmed.isDone());
         if (!waiting.isEmpty() || !askedAt.isWithin(RENEW_MILLIS)) read();
-        loop.schedule(this::run, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        long tickNanos = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
+        // The node's other periodic work falls on the same moments, so the loop wakes once for all of it.
+        loop.schedule(this::run, tickNanos - Math.floorMod(System.nanoTime(), tickNanos), TimeUnit.NANOSECONDS);
     }
 
     private void read() {

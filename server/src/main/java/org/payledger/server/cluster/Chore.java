@@ -31,7 +31,7 @@ public final class Chore implements AutoCloseable {
         this.purpose = purpose;
         this.period = period;
         this.round = round;
-        loop.schedule(period.toNanos(), this::run);
+        loop.scheduleRound(period.toNanos(), this::run);
     }
 
     /** A chore whose rounds wait for nothing. */
@@ -54,7 +54,7 @@ public final class Chore implements AutoCloseable {
     }
 
     private void ended(@Nullable Throwable failure) {
-        loop.schedule((failure == null ? period : PAUSE_AFTER_FAILURE).toNanos(), this::run);
+        loop.scheduleRound((failure == null ? period : PAUSE_AFTER_FAILURE).toNanos(), this::run);
         if (failure == null || closed) return;
         Throwable cause = failure.getCause() == null ? failure : failure.getCause();
         if (cause instanceof IOException || cause instanceof CompletionException

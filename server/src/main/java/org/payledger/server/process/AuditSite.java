@@ -72,11 +72,20 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
         return locally(shard, (_, store) -> store.checkFiles());
     }
 
+    @Override
+    public CompletableFuture<Optional<String>> checkLog(int shard) {
+        return onHost(shard, host -> host.replica().checkFiles());
+    }
+
     private <T> CompletableFuture<T> locally(int shard, BiFunction<Shard, DurableStore, T> task) {
+        return onHost(shard, host -> host.locally(task));
+    }
+
+    private <T> CompletableFuture<T> onHost(int shard, Function<ShardHost, CompletableFuture<T>> task) {
         ShardHost host = hosts.get(shard);
         return host == null
                 ? CompletableFuture.failedFuture(new Unavailable("this node has no replica of shard " + shard, false))
-                : host.locally(task);
+                : task.apply(host);
     }
 
     @Override

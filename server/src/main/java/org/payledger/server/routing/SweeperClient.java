@@ -84,7 +84,7 @@ final class SweeperClient {
     }
 
     private void keepTicking() {
-        if (!ticking) loop.schedule(TICK_NANOS, this::tick);
+        if (!ticking) loop.scheduleRound(TICK_NANOS, this::tick);
         ticking = true;
     }
 

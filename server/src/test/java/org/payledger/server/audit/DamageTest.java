@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -219,6 +220,22 @@ class DamageTest {
             change(1, reversed.shard(), store -> store.put(Table.STATES, key, state));
             watch.interrupt();
             round.run();
+            assertThat(watch.allFindings()).isEmpty();
+        }
+    }
+
+    @Test
+    void damageToAReplicatedLogIsAFindingUntilItIsGone() {
+        Rig.Node node = rig.nodes.get(1);
+        node.logDamage = Optional.of("7.log is damaged");
+        assertThat(rig.verify().findings()).isNotEmpty()
+                .allMatch(finding -> finding.node() == 1 && finding.sentence().contains("7.log is damaged"));
+        try (Watch watch = new Watch(node, node.findings(0), new Meters(new SimpleMeterRegistry()))) {
+            watch.round(node.view(0).join(), 0, Duration.ofMinutes(1).toNanos());
+            assertThat(watch.allFindings()).map(Finding::kind).containsExactly(Kind.UNREADABLE);
+            node.logDamage = Optional.empty();
+            watch.interrupt();
+            watch.round(node.view(0).join(), 0, Duration.ofMinutes(1).toNanos());
             assertThat(watch.allFindings()).isEmpty();
         }
     }

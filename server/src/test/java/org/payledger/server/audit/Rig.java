@@ -51,6 +51,7 @@ final class Rig implements AutoCloseable {
         /** How many more requests for a view at a time it refuses. */
         final AtomicInteger refusals = new AtomicInteger();
         volatile boolean down;
+        volatile Optional<String> logDamage = Optional.empty();
         private final Map<Integer, Findings> known = new ConcurrentHashMap<>();
         private final int number;
         private volatile Handler handler = (_, _, responder) -> responder.refuse("not started");
@@ -99,6 +100,11 @@ final class Rig implements AutoCloseable {
         @Override
         public CompletableFuture<FileCheck> checkFiles(int shard) {
             return CompletableFuture.completedFuture(stores.get(shard).checkFiles());
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> checkLog(int shard) {
+            return CompletableFuture.completedFuture(logDamage);
         }
 
         @Override

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -135,6 +136,11 @@ class ShardHostTest {
 
         @Override
         public CompletableFuture<Void> transferLeadership(int node) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> checkFiles() {
             throw new UnsupportedOperationException();
         }
 
