@@ -3,6 +3,7 @@ package org.payledger.server.api;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -16,7 +17,7 @@ final class LedgerRoutes {
 
     static void addTo(Routes routes) {
         routes.post("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
-        routes.list("/v1/balances", LedgerRoutes::balances);
+        routes.get("/v1/balances", Permission.READ, _ -> Lane.SCANS, LedgerRoutes::balances);
         routes.get("/v1/feed", Permission.READ, request -> Response.json(200, json -> json.writeStartObject()
                 .writeNumberProperty("partitions", request.gateway().shards()).writeEndObject()).now());
         routes.list("/v1/feed/{partition}", LedgerRoutes::feed);

@@ -38,6 +38,11 @@ final class Admission {
     private static final int LONG_LINE = 64;
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
+    /** A paced lane rests for this many times as long as it worked, up to a limit. */
+    private static final int REST_PER_WORK = 4;
+    private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(200);
+    /** What a lane finishes within the horizon when it serves a few dozen small requests a second. */
+    private static final int BUSY_BYTES = 16 << 10;
     /** A caller's turn ends once it has started this cost, on one connection or on many. */
     static final int TURN_BYTES = 64 << 10;
 
@@ -66,6 +71,9 @@ final class Admission {
     private long startedInTurn;
     private double finishedLately;
     private long nowNanos;
+    private boolean paced;
+    private long startedNanos;
+    private long restedNanos;
 
     /** @param stopwatch times the slices of a turn */
     Admission(Lane lane, long leastRoom, long mostRoom, LongSupplier stopwatch) {
@@ -97,7 +105,17 @@ final class Admission {
         return !turns.isEmpty();
     }
 
+    boolean isBusy() {
+        return finishedLately > BUSY_BYTES;
+    }
+
+    /** While it is paced, a lane runs one request at a time, and rests after each. */
+    void pace(boolean paced) {
+        this.paced = paced;
+    }
+
     boolean hasRoom() {
+        if (paced) return underWay == 0 && nowNanos >= restedNanos;
         return underWay < Math.clamp((long) finishedLately, leastRoom, mostRoom);
     }
 
@@ -107,6 +125,7 @@ final class Admission {
     }
 
     void started(int cost) {
+        startedNanos = nowNanos;
         underWay += cost;
         startedInTurn += cost;
     }
@@ -114,6 +133,7 @@ final class Admission {
     /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
     void finished(int cost, boolean served) {
         underWay -= cost;
+        restedNanos = nowNanos + Math.min(LONGEST_REST_NANOS, REST_PER_WORK * (nowNanos - startedNanos));
         if (served) finishedLately += cost;
     }
 

@@ -22,8 +22,8 @@ final class Exchange implements Admission.Waiter {
     private static final int OVERHEAD_BYTES = 768;
     /** A body is held, parsed and sent on, and its answer repeats it. */
     private static final int BODY_WEIGHT = 4;
-    /** A body's array is at most this many times what has arrived. */
-    private static final int GROWTH = 4;
+    /** Up to this size a body's array grows faster, so that most batches are copied only once. */
+    private static final int USUAL_BATCH_BYTES = 256 << 10;
     private static final byte[] EMPTY = {};
     private static final byte[][] STATUS_LINES = IntStream.range(0, 600)
             .mapToObj(status -> ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n")
@@ -82,7 +82,7 @@ final class Exchange implements Admission.Waiter {
         return fixedBytes() + BODY_WEIGHT * bodyLength + switch (lane) {
             case WRITES, NOTIFICATIONS -> 0;
             case READS, OPERATIONS, PUBLIC -> lastReadBytes;
-            case LISTS -> PAGE_BYTES;
+            case LISTS, SCANS -> PAGE_BYTES;
         };
     }
 
@@ -122,8 +122,9 @@ final class Exchange implements Admission.Waiter {
         int length = bodyLength + content.readableBytes();
         checkLength(length);
         if (length > body.length) {
-            int most = Math.min(declaredBytes, endpoint.route().maxBodyBytes());
-            body = Arrays.copyOf(body, Math.min(most, length * (most == declaredBytes ? GROWTH : 2)));
+            int most = Math.max(length, Math.min(declaredBytes, endpoint.route().maxBodyBytes()));
+            int leap = most == declaredBytes ? Math.min(4 * length, USUAL_BATCH_BYTES) : 0;
+            body = Arrays.copyOf(body, Math.clamp(Math.max(2 * body.length, leap), length, most));
         }
         content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
         bodyLength = length;

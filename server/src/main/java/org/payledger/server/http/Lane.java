@@ -12,6 +12,8 @@ public enum Lane {
     READS(500, false),
     /** Reads of many rows, which cost their shards as much as hundreds of payments. */
     LISTS(125, false),
+    /** Pages of all accounts, which cost the most and are the least urgent. They are paced while payments are served. */
+    SCANS(125, false),
     /** What an operator needs, most of all from a node that is in trouble. */
     OPERATIONS(125, false),
     /** Health checks, metrics and static files. */
@@ -29,6 +31,10 @@ public enum Lane {
 
     /** Whether it waits while a lane before it is short of time. */
     boolean yields() {
-        return this == READS || this == LISTS;
+        return this == READS || hasPages();
+    }
+
+    boolean hasPages() {
+        return this == LISTS || this == SCANS;
     }
 }

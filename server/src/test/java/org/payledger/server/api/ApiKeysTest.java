@@ -75,7 +75,8 @@ class ApiKeysTest {
                     .map(Route::path).containsExactlyInAnyOrder("/health", "/metrics", "/openapi.yaml",
                             "/v1/notifications", "/v1/notifications/batch");
             for (Route route : node.routes.all()) {
-                if (route.permission() == Permission.PUBLIC) continue;
+                // A stream takes its connection with it, so StreamTest checks its keys.
+                if (route.permission() == Permission.PUBLIC || route.path().equals("/v1/stream")) continue;
                 String method = route.method().name();
                 String path = route.path().replaceAll("\\{\\w+}", "0");
                 boolean admin = path.startsWith("/v1/api_keys");

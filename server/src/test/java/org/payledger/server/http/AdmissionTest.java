@@ -119,6 +119,18 @@ class AdmissionTest {
     }
 
     @Test
+    void aPacedLaneWorksForAFifthOfTheTimeAndCatchesUpAfterwards() {
+        admission = admission(Lane.SCANS);
+        admission.pace(true);
+        offer("a", 50);
+        run(1000, 20, () -> assertThat(underWay).hasSizeLessThan(2));
+        assertThat(finished).hasSize(10);
+        admission.pace(false);
+        run(30, 20, () -> {});
+        assertThat(finished).hasSize(40);
+    }
+
+    @Test
     void givesAModestCallerAllThatItAsksBesideAGreedyOne() {
         admission = admission(Lane.READS);
         run(2000, 5, () -> {

@@ -76,6 +76,9 @@ class GreedyCallersTest extends ServerFixture {
         HttpServer server = start(new Limits(10, MEMORY, ROOM, LONG, LONG, LONG));
         List<Wire> uploads = new ArrayList<>();
         for (int i = 0; i < 4; i++) {
+            // The kernel takes megabytes at once, so without this the node could meet the uploads in any order.
+            int sent = i;
+            await(() -> inFlightBytes() >= sent * 4e6);
             uploads.add(connect(server).send("POST /large HTTP/1.1\r\nHost: t\r\nContent-Length: 4000001\r\n\r\n")
                     .send(new byte[4_000_000]));
         }
