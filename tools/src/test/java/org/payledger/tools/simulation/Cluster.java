@@ -170,7 +170,7 @@ final class Cluster {
         return map.isSettled()
                 && map.present().stream().allMatch(member -> member.state() == Member.State.ACTIVE
                         && Optional.ofNullable(up(member.id()))
-                                .filter(node -> node.isHealthy() && node.map().version() == map.version()).isPresent())
+                                .filter(node -> node.isHealthy() && node.map().equals(map)).isPresent())
                 && IntStream.range(0, map.placements().size()).allMatch(shard -> isWell(shard, map.holdersOf(shard)));
     }
 
@@ -197,7 +197,7 @@ final class Cluster {
         for (Member member : map.members()) {
             NodeProcess node = up(member.id());
             text.append("\nnode " + member.id() + " " + member.state());
-            text.append(node == null ? " down" : " map " + node.map().version() + " healthy " + node.isHealthy());
+            text.append(node == null ? " down" : " map " + node.map().version() + (node.map().equals(map) ? "" : ", another") + " healthy " + node.isHealthy());
             if (node == null) continue;
             node.hosts().forEach(host -> text.append("\n  shard " + host.number() + " " + host.replica().status()));
         }

@@ -26,6 +26,7 @@ final class Nemesis {
     private final RandomGenerator random;
     private final List<Fault> faults;
     private final Operator operator;
+    private final ForcedQuorums quorums;
     private final DiskAccidents disks;
     private final Set<Runnable> endings = new LinkedHashSet<>();
 
@@ -36,6 +37,7 @@ final class Nemesis {
         random = scheduler.random().split();
         faults = cluster.plan.faults().stream().filter(fault -> fault != Fault.FORCED_QUORUM_WITH_LOSS).toList();
         operator = new Operator(cluster, traffic);
+        quorums = new ForcedQuorums(cluster, traffic, operator, random);
         disks = new DiskAccidents(cluster);
     }
 
@@ -50,7 +52,7 @@ final class Nemesis {
     /** Forces a quorum that loses writes, if the plan has that. */
     void strikeLast() {
         if (cluster.plan.faults().contains(Fault.FORCED_QUORUM_WITH_LOSS) && !disks.mayHideDamage()) {
-            whenWell(() -> operator.forceQuorum(true));
+            whenWell(quorums::forceWithLoss);
         }
     }
 
@@ -91,9 +93,9 @@ final class Nemesis {
             case ADD_NODE -> operator.addNode();
             case DRAIN_NODE -> operator.drain(id);
             case ADD_SHARDS -> operator.addShards();
-            case NEEDLESS_ORDER -> whenWell(() -> operator.orderNeedlessly(id));
+            case NEEDLESS_ORDER -> whenWell(() -> quorums.orderNeedlessly(id));
             case FORCED_QUORUM -> whenWell(() -> {
-                if (!disks.mayHideDamage()) operator.forceQuorum(false);
+                if (!disks.mayHideDamage()) quorums.forceWithoutLoss();
             });
             case FORCED_QUORUM_WITH_LOSS -> throw new IllegalStateException("it comes only at the end");
             case FAILING_READS -> failReads(id, 1 << random.nextInt(7));

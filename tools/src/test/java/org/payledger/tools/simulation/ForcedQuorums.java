@@ -1,0 +1,131 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.payledger.consensus.Consensus;
+import org.payledger.consensus.ReplicaStatus;
+import org.payledger.server.cluster.ClusterMap;
+
+/** An operator's orders to force a quorum, needed or not. Each accident starts on a cluster that is well. */
+record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, RandomGenerator random) {
+    /** Gives the order on a node that is stopped or has a leader. It must never fire. */
+    void orderNeedlessly(int id) {
+        boolean stopped = random.nextBoolean();
+        if (stopped) cluster.machine(id).kill();
+        cluster.map().shardsOn(id).forEach(shard -> order(id, shard));
+        if (!stopped) {
+            runFor(1500);
+            return;
+        }
+        // The others go on without it, and later it starts while they are out of reach.
+        traffic.burst(500);
+        runFor(random.nextInt(2000));
+        cluster.ids().stream().filter(other -> other != id).forEach(other -> cluster.simulation.network().cut(id, other));
+        cluster.start(id);
+        traffic.burst(5000);
+        runFor(random.nextInt(6000));
+        cluster.simulation.network().heal();
+    }
+
+    /** The model allows no loss, so the power fails at a moment when survivors have applied all that anybody has. */
+    void forceWithoutLoss() {
+        List<Integer> doomed = majorityOfAShard();
+        ClusterMap map = cluster.map();
+        traffic.burst(50);
+        runFor(random.nextInt(60));
+        if (cluster.scheduler.runUntil(() -> shards().allMatch(shard -> survives(shard, map, doomed)), Duration.ofSeconds(2))) {
+            loseAndForce(doomed, true);
+        }
+    }
+
+    /** The doomed nodes first go on by themselves for a while, often in the middle of a change to the cluster. */
+    void forceWithLoss() {
+        cluster.lostWrites = true;
+        List<Integer> doomed = majorityOfAShard();
+        boolean changing = random.nextInt(4) != 0;
+        if (changing) operator.changeSomething();
+        runFor(random.nextInt(60));
+        cluster.ids().stream().filter(id -> !doomed.contains(id))
+                .forEach(id -> doomed.forEach(other -> cluster.simulation.network().cut(id, other)));
+        for (int left = 3; left > 0; left--)
+            traffic.burst(1000);
+        if (changing && random.nextInt(3) == 0) operator.changeSomething();
+        runFor(random.nextInt(1500));
+        loseAndForce(doomed, !changing);
+    }
+
+    /** @param mayErase whether a survivor has each shard for certain, so that the lost nodes may come back empty */
+    private void loseAndForce(List<Integer> lost, boolean mayErase) {
+        cluster.diary.note("nodes " + lost + " are lost");
+        lost.forEach(id -> cluster.machine(id).losePower());
+        cluster.simulation.network().heal();
+        traffic.burst(5000);
+        // A leader that has lost its majority takes a second to notice.
+        runFor(random.nextInt(2000, 6000));
+        for (int tries = 0; tries < 4 && !leaderless().isEmpty(); tries++) {
+            for (int shard : leaderless())
+                cluster.running().forEach(node -> order(node.id, shard));
+            cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(12));
+        }
+        if (mayErase) cluster.demand("the forced quorums", () -> leaderless().isEmpty());
+        cluster.diary.reached.add(Rare.QUORUM_FORCED);
+        traffic.burst(1000);
+        runFor(random.nextInt(2000));
+        for (int id : lost) {
+            if (mayErase && random.nextBoolean() && isNeededNowhere(id)) cluster.erase(id);
+            cluster.start(id);
+        }
+        operator.finish();
+        cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
+    }
+
+    private boolean isNeededNowhere(int id) {
+        return cluster.running().stream().flatMap(node -> node.hosts().stream())
+                .noneMatch(host -> host.leads() && host.replica().status().members().contains(id));
+    }
+
+    private List<Integer> majorityOfAShard() {
+        ClusterMap map = cluster.map();
+        List<Integer> nodes = new ArrayList<>(map.holdersOf(random.nextInt(map.placements().size())));
+        Collections.shuffle(nodes, random);
+        return nodes.subList(random.nextInt(1, map.replicas() / 2 + 1), nodes.size());
+    }
+
+    private IntStream shards() {
+        return IntStream.range(0, cluster.map().placements().size());
+    }
+
+    /** The shards that have a running replica and no leader. */
+    private List<Integer> leaderless() {
+        return shards().filter(shard -> cluster.leadersOf(shard).isEmpty()
+                && cluster.running().stream().anyMatch(node -> node.status(shard) != null)).boxed().toList();
+    }
+
+    private boolean survives(int shard, ClusterMap map, List<Integer> doomed) {
+        ToLongFunction<Integer> applied = id -> cluster.status(id, shard).map(ReplicaStatus::appliedIndex).orElse(0L);
+        long most = map.holdersOf(shard).stream().mapToLong(applied).max().orElseThrow();
+        return map.holdersOf(shard).stream().anyMatch(id -> !doomed.contains(id) && applied.applyAsLong(id) == most);
+    }
+
+    private void order(int id, int shard) {
+        try {
+            Consensus.forceQuorum(NodeProcess.directoryOn(cluster.machine(id).disk()).consensus(), shard);
+        } catch (NoSuchFileException _) {
+            // The node has no replica of it.
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void runFor(long millis) {
+        cluster.scheduler.runFor(Duration.ofMillis(millis));
+    }
+}
