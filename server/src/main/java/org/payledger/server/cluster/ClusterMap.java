@@ -30,6 +30,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     public static final int FORMAT = 1;
     public static final int MAX_SHARDS = 4096;
     static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
+    private static final long VERSIONS_PER_FORCED_QUORUM = 1_000_000_000;
     private static final Placement UNFOUNDED = new Placement(List.of(), null, List.of());
 
     public ClusterMap {
@@ -201,6 +202,17 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                                 : member)
                 .toList();
         return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements);
+    }
+
+    /**
+     * This map, with a version beyond all that a forced quorum of shard 0 has overruled. The lost nodes may return with
+     * such maps, which must not pass for this one or for a later one.
+     */
+    ClusterMap after(int forcedQuorums) {
+        long least = forcedQuorums * VERSIONS_PER_FORCED_QUORUM;
+        return version >= least
+                ? this
+                : new ClusterMap(format, cluster, least, replicas, rules, genesis, slots, moving, members, placements);
     }
 
     private ClusterMap with(Member member) {

@@ -55,7 +55,10 @@ final class ShardReconciler {
             probation.restart();
             return DONE;
         }
-        Optional<Step> likely = next(node.map());
+        int forced = shard == 0 ? replica.status().forcedQuorums() : 0;
+        ClusterMap known = node.map();
+        if (known.after(forced).version() > known.version()) return node.register().change(map -> map.after(forced));
+        Optional<Step> likely = next(known);
         return reportSilentNode().thenCompose(_ -> watchHeir(likely)).thenCompose(_ -> {
             if (isGoalNew() || likely.isEmpty()) return DONE;
             return likely.get() instanceof Step.HandOver(int heir) ? handOver(heir) : stepByLatestMap();

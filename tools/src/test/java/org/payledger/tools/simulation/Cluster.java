@@ -197,7 +197,10 @@ final class Cluster {
         for (Member member : map.members()) {
             NodeProcess node = up(member.id());
             text.append("\nnode " + member.id() + " " + member.state());
-            text.append(node == null ? " down" : " map " + node.map().version() + (node.map().equals(map) ? "" : ", another") + " healthy " + node.isHealthy());
+            text.append(node == null
+                    ? " down"
+                    : " map " + node.map().version() + (node.map().equals(map) ? "" : ", another") + " healthy "
+                            + node.isHealthy());
             if (node == null) continue;
             node.hosts().forEach(host -> text.append("\n  shard " + host.number() + " " + host.replica().status()));
         }

@@ -28,7 +28,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         // The others go on without it, and later it starts while they are out of reach.
         traffic.burst(500);
         runFor(random.nextInt(2000));
-        cluster.ids().stream().filter(other -> other != id).forEach(other -> cluster.simulation.network().cut(id, other));
+        cluster.ids().stream().filter(other -> other != id)
+                .forEach(other -> cluster.simulation.network().cut(id, other));
         cluster.start(id);
         traffic.burst(5000);
         runFor(random.nextInt(6000));
@@ -41,7 +42,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         ClusterMap map = cluster.map();
         traffic.burst(50);
         runFor(random.nextInt(60));
-        if (cluster.scheduler.runUntil(() -> shards().allMatch(shard -> survives(shard, map, doomed)), Duration.ofSeconds(2))) {
+        if (cluster.scheduler.runUntil(() -> shards().allMatch(shard -> survives(shard, map, doomed)),
+                Duration.ofSeconds(2))) {
             loseAndForce(doomed, true);
         }
     }
