@@ -60,10 +60,6 @@ public final class Prefetcher {
         };
     }
 
-    void beforePayment() {
-        readSet.beforePayment();
-    }
-
     /** Like {@link Shard#read}, but it gives up rather than wait for the disk or read many rows. */
     public Reading tryRead(byte[] frame) {
         guard.guarded = true;

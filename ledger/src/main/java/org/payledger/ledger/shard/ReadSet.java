@@ -32,8 +32,6 @@ import org.payledger.ledger.store.Table;
 final class ReadSet {
     private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
             Table.NOTICES};
-    /** Payments are applied in groups of this many accounts. */
-    private static final int GROUP = 64;
     private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
     private static final Codec<Sequel> SEQUELS = Codec.of(Sequel.class);
 
@@ -43,15 +41,12 @@ final class ReadSet {
     private final StoreReader store;
     private final boolean mayWait;
     private final Keys[] keys = new Keys[Table.values().length];
-    /** Each payment's customer and merchant, in order. */
-    private final Keys parties = new Keys();
     private final Slice found = new Slice();
-    private final Keys few = new Keys();
+    private final Keys single = new Keys();
     private final KeyedCommand keyed = new KeyedCommand();
     private final MessageDigest sha256 = Hashes.sha256();
     private byte[] key = new byte[64];
     private String currency = "";
-    private int nextParty;
     private boolean warm;
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
@@ -71,8 +66,6 @@ final class ReadSet {
         warm = true;
         currency = "";
         unforeseen.clear();
-        parties.clear();
-        nextParty = 0;
         for (Table table : TABLES) {
             keys(table).clear();
         }
@@ -90,38 +83,17 @@ final class ReadSet {
         for (Table table : TABLES) {
             if (keys(table).count() > 0) warm &= store.prefetch(table, keys(table));
         }
-        if (parties.count() > 0) warm &= store.prefetch(Table.ACCOUNTS, parties);
         if (warm && !mayWait) followKeys();
         return warm && unforeseen.isEmpty();
-    }
-
-    /**
-     * Called for each payment as it is applied. The rows of a large entry do not stay in the processor's cache until
-     * they are needed, so each group's are asked for again.
-     */
-    void beforePayment() {
-        int first = nextParty;
-        nextParty += 2;
-        if (first % GROUP != 0 || parties.count() <= GROUP) return;
-        few.clear();
-        for (int i = first; i < Math.min(first + GROUP, parties.count()); i++) {
-            few.add(parties.bytes(), parties.offset(i), parties.length(i));
-        }
-        store.prefetch(Table.ACCOUNTS, few);
     }
 
     /** Reads the rows that were named, and those that they lead to. */
     void fetch() {
         followKeys();
         for (Table table : List.of(Table.ACCOUNTS, Table.SPANS, Table.STATES, Table.NOTICES)) {
-            fetch(table, keys(table));
-        }
-        fetch(Table.ACCOUNTS, parties);
-    }
-
-    private void fetch(Table table, Keys named) {
-        for (int i = 0; i < named.count(); i++) {
-            has(table, named, i);
+            for (int i = 0; i < keys(table).count(); i++) {
+                has(table, keys(table), i);
+            }
         }
     }
 
@@ -167,8 +139,8 @@ final class ReadSet {
     }
 
     private void add(PaymentOrder payment) {
-        addParty(payment.bytes, payment.customerFrom, payment.customerLength);
-        addParty(payment.bytes, payment.merchantFrom, payment.merchantLength);
+        addAccount(payment.bytes, payment.customerFrom, payment.customerLength);
+        addAccount(payment.bytes, payment.merchantFrom, payment.merchantLength);
         if (payment.currency.equals(currency)) return;
         currency = payment.currency;
         addAccount(Accounts.fees(currency));
@@ -267,9 +239,9 @@ final class ReadSet {
 
     /** A row, or null if there is none or it may not be waited for. */
     private byte @Nullable [] row(Table table, byte[] row) {
-        few.clear();
-        few.add(row, 0, row.length);
-        if (mayWait || store.prefetch(table, few)) return store.get(table, row);
+        single.clear();
+        single.add(row, 0, row.length);
+        if (mayWait || store.prefetch(table, single)) return store.get(table, row);
         warm = false;
         return null;
     }
@@ -287,10 +259,10 @@ final class ReadSet {
         add(Table.SPANS, row);
     }
 
-    private void addParty(byte[] id, int from, int length) {
+    private void addAccount(byte[] id, int from, int length) {
         if (key.length < RowKeys.SLOT_BYTES + length) key = new byte[RowKeys.SLOT_BYTES + length];
         RowKeys.account(key, SlotMap.slotOf(id, from, length), id, from, length);
-        parties.add(key, 0, RowKeys.SLOT_BYTES + length);
+        keys(Table.ACCOUNTS).add(key, 0, RowKeys.SLOT_BYTES + length);
     }
 
     private void add(Table table, byte[] row) {

@@ -246,7 +246,6 @@ public final class Shard {
     }
 
     private Reply apply(KeyedCommand command) {
-        if (command.pays) prefetcher.beforePayment();
         spans.admit(command.aids);
         return keyed.apply(command);
     }
