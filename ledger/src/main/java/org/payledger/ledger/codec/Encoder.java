@@ -100,14 +100,7 @@ public final class Encoder {
         writeExact(value.high(), value.low());
     }
 
-    /** Writes what {@link Decoder#readExacts} reads. */
-    public void writeExacts(long[] halves, int first, int count) {
-        for (int i = first; i < first + 2 * count; i += 2) {
-            writeExact(halves[i], halves[i + 1]);
-        }
-    }
-
-    private void writeExact(long high, long low) {
+    void writeExact(long high, long low) {
         if (high == low >> 63 && high == low >> SMALL_BITS) {
             writeLong(low << 1);
         } else {

@@ -21,15 +21,21 @@ public record Exact(long high, long low) implements Comparable<Exact> {
     }
 
     public Exact add(Exact other) {
-        long sum = low + other.low;
-        long carry = ((low & other.low) | ((low | other.low) & ~sum)) >>> 63;
-        return new Exact(Math.addExact(Math.addExact(high, other.high), carry), sum);
+        return new Exact(highOfSum(high, low, other.high, other.low), low + other.low);
     }
 
     public Exact subtract(Exact other) {
-        long difference = low - other.low;
-        long borrow = ((~low & other.low) | ((~low | other.low) & difference)) >>> 63;
-        return new Exact(Math.subtractExact(Math.subtractExact(high, other.high), borrow), difference);
+        return new Exact(highOfDifference(high, low, other.high, other.low), low - other.low);
+    }
+
+    static long highOfSum(long high, long low, long otherHigh, long otherLow) {
+        long carry = ((low & otherLow) | ((low | otherLow) & ~(low + otherLow))) >>> 63;
+        return Math.addExact(Math.addExact(high, otherHigh), carry);
+    }
+
+    static long highOfDifference(long high, long low, long otherHigh, long otherLow) {
+        long borrow = ((~low & otherLow) | ((~low | otherLow) & (low - otherLow))) >>> 63;
+        return Math.subtractExact(Math.subtractExact(high, otherHigh), borrow);
     }
 
     public Exact negate() {
@@ -45,6 +51,10 @@ public record Exact(long high, long low) implements Comparable<Exact> {
     }
 
     public int signum() {
+        return signum(high, low);
+    }
+
+    static int signum(long high, long low) {
         return high < 0 ? -1 : (high | low) == 0 ? 0 : 1;
     }
 

@@ -7,6 +7,7 @@ import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.codec.Exacts;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
@@ -23,16 +24,18 @@ final class Account {
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
-    // Where each sum's two halves are in the array of them.
-    private static final int CREDITS = 0;
-    private static final int DEBITS = 2;
+    // The places of its sums, which are in the order of the row.
+    private static final int BORROWED = 0;
+    private static final int REPAID = 1;
+    private static final int CREDITS = 2;
+    private static final int DEBITS = 3;
     private static final int RESERVED = 4;
-    private static final int RELEASED = 6;
-    private static final int GIVEN = 8;
-    private static final int RECEIVED = 10;
-    private static final int BORROWED = 12;
-    private static final int REPAID = 14;
-    private static final int STORED_BALANCE = 16;
+    private static final int RELEASED = 5;
+    private static final int GIVEN = 6;
+    private static final int RECEIVED = 7;
+    private static final int STORED_BALANCE = 8;
+    private static final int ZERO = 9;
+    private static final int SCRATCH = 10;
 
     /** The next account with the same hash, in {@link AccountBook}. */
     @Nullable
@@ -49,7 +52,7 @@ final class Account {
     int keyLength;
     int storedLength;
 
-    private final long[] sums = new long[STORED_BALANCE + 2];
+    private final Exacts sums = new Exacts(SCRATCH + 1);
     private int era;
     private boolean atHome;
     private long created;
@@ -93,7 +96,7 @@ final class Account {
     void open(AccountKind newKind, String newCurrency, AccountRow.Role role) {
         kind = newKind;
         currency = newCurrency;
-        Arrays.fill(sums, 0);
+        sums.clear();
         era = 0;
         lastPosition = 0;
         lastTime = 0;
@@ -111,7 +114,7 @@ final class Account {
             created = in.readLong();
             openingBalance = in.readLong();
             creditLimit = in.readLong();
-            in.readExacts(sums, BORROWED, 2);
+            sums.read(in, BORROWED, REPAID);
             links = in.readInt();
             activeLinks = in.readInt();
         } else if (in.skipIf(AWAY)) {
@@ -119,9 +122,9 @@ final class Account {
         } else {
             throw new MalformedException("an account has an unknown role");
         }
-        in.readExacts(sums, CREDITS, 4);
+        sums.read(in, CREDITS, RELEASED);
         era = in.readInt();
-        in.readExacts(sums, GIVEN, 2);
+        sums.read(in, GIVEN, RECEIVED);
         lastPosition = in.readLong();
         lastTime = in.readLong();
         unmarked = in.readInt();
@@ -138,7 +141,7 @@ final class Account {
             out.writeLong(created);
             out.writeLong(openingBalance);
             out.writeLong(creditLimit);
-            out.writeExacts(sums, BORROWED, 2);
+            sums.write(out, BORROWED, REPAID);
             out.writeInt(links);
             out.writeInt(activeLinks);
         } else {
@@ -146,9 +149,9 @@ final class Account {
             out.writeLong(epoch);
             out.writeLong(since);
         }
-        out.writeExacts(sums, CREDITS, 4);
+        sums.write(out, CREDITS, RELEASED);
         out.writeInt(era);
-        out.writeExacts(sums, GIVEN, 2);
+        sums.write(out, GIVEN, RECEIVED);
         out.writeLong(lastPosition);
         out.writeLong(lastTime);
         out.writeInt(unmarked);
@@ -163,13 +166,17 @@ final class Account {
         if (bytes.length < keyLength + length) bytes = Arrays.copyOf(bytes, 2 * (keyLength + length));
         System.arraycopy(row, from, bytes, keyLength, length);
         storedLength = length;
-        set(STORED_BALANCE, balance());
+        sums.set(STORED_BALANCE, 0);
+        sums.addDifference(STORED_BALANCE, CREDITS, DEBITS);
         touched = false;
     }
 
-    /** By how much the balance differs from the stored one. */
-    Exact unstored() {
-        return balance().subtract(get(STORED_BALANCE));
+    /** Adds by how much its balance differs from the stored one. */
+    void addChangeTo(CurrencyTotals totals) {
+        sums.set(SCRATCH, 0);
+        sums.addDifference(SCRATCH, CREDITS, DEBITS);
+        sums.addDifference(SCRATCH, ZERO, STORED_BALANCE);
+        totals.add(currency, sums.high(SCRATCH), sums.low(SCRATCH));
     }
 
     AccountRow row() {
@@ -223,10 +230,9 @@ final class Account {
         return new Sums(get(CREDITS), get(DEBITS), get(RESERVED), get(RELEASED));
     }
 
+    /** Credits a positive amount, or debits a negative one. */
     void post(long amount) {
-        Sums next = sums().post(amount);
-        set(CREDITS, next.credits());
-        set(DEBITS, next.debits());
+        add(amount > 0 ? CREDITS : DEBITS, Math.abs(amount));
     }
 
     void reserve(long amount) {
@@ -260,8 +266,35 @@ final class Account {
         return get(BORROWED).subtract(get(REPAID));
     }
 
+    boolean owes() {
+        sums.set(SCRATCH, 0);
+        sums.addDifference(SCRATCH, BORROWED, REPAID);
+        return sums.signum(SCRATCH) > 0;
+    }
+
     Exact rights() {
-        return sums().rights(counters()).add(Exact.valueOf(creditLimit));
+        return missing(0, false).negate();
+    }
+
+    /** A debit, and with {@code repays} the debt that must be repaid first, less the part's rights. */
+    Exact missing(long debit, boolean repays) {
+        workOutMissing(debit, repays);
+        return get(SCRATCH);
+    }
+
+    /** Whether anything is {@link #missing}. */
+    boolean lacks(long debit, boolean repays) {
+        workOutMissing(debit, repays);
+        return sums.signum(SCRATCH) > 0;
+    }
+
+    private void workOutMissing(long debit, boolean repays) {
+        sums.set(SCRATCH, debit);
+        sums.add(SCRATCH, -creditLimit);
+        sums.addDifference(SCRATCH, DEBITS, CREDITS);
+        sums.addDifference(SCRATCH, RESERVED, RELEASED);
+        sums.addDifference(SCRATCH, GIVEN, RECEIVED);
+        if (repays) sums.addDifference(SCRATCH, BORROWED, REPAID);
     }
 
     @Override
@@ -275,21 +308,21 @@ final class Account {
         epoch = newEpoch;
         since = newSince;
         creditLimit = 0;
-        set(BORROWED, Exact.ZERO);
-        set(REPAID, Exact.ZERO);
+        sums.set(BORROWED, 0);
+        sums.set(REPAID, 0);
     }
 
     private Exact get(int sum) {
-        return new Exact(sums[sum], sums[sum + 1]);
+        return sums.get(sum);
     }
 
     private void set(int sum, Exact value) {
-        sums[sum] = value.high();
-        sums[sum + 1] = value.low();
+        sums.set(sum, value);
         touched = true;
     }
 
     private void add(int sum, long amount) {
-        set(sum, get(sum).add(Exact.valueOf(amount)));
+        sums.add(sum, amount);
+        touched = true;
     }
 }

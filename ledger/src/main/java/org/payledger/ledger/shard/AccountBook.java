@@ -164,7 +164,7 @@ final class AccountBook {
     List<Account> debtors() {
         storeAll();
         if (!header.follows(RuleVersion.V0_4)) {
-            return pool.subList(0, loaded).stream().filter(account -> account.debt().signum() > 0).toList();
+            return pool.subList(0, loaded).stream().filter(Account::owes).toList();
         }
         List<Account> debtors = new ArrayList<>();
         while (!ableToRepay.isEmpty()) {
@@ -201,11 +201,11 @@ final class AccountBook {
         out.truncate(0);
         account.write(out);
         if (account.isStoredAs(out.array(), out.size())) return;
-        int rights = account.rights().signum();
-        Checks.invariant(account.kind.unlimited() || rights >= 0, "no overdraft", account);
-        if (account.debt().signum() > 0 && rights > 0 && header.follows(RuleVersion.V0_4))
+        Checks.invariant(account.kind.unlimited() || !account.lacks(0, false), "no overdraft", account);
+        if (account.owes() && account.rights().signum() > 0 && header.follows(RuleVersion.V0_4)) {
             ableToRepay.add(account.id());
-        header.totals.add(account.currency, account.unstored());
+        }
+        account.addChangeTo(header.totals);
         recount.posted(account);
         replaced.note(account);
         store.put(Table.ACCOUNTS, account.bytes, account.keyLength, out.array(), 0, out.size());

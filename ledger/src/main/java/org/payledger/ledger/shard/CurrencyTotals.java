@@ -1,36 +1,26 @@
 package org.payledger.ledger.shard;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.codec.Exacts;
 import org.payledger.ledger.model.Total;
 
 /** A running sum for each currency. Adding to one allocates nothing. */
 final class CurrencyTotals {
-    private static final class Sum {
-        final String currency;
-        long high;
-        long low;
-
-        Sum(String currency) {
-            this.currency = currency;
-        }
-
-        Exact value() {
-            return new Exact(high, low);
-        }
-    }
-
-    private final Map<String, Sum> sums = new TreeMap<>();
-    private @Nullable Sum latest;
+    private final Map<String, Exacts> sums = new TreeMap<>();
+    private @Nullable String latestCurrency;
+    private Exacts latest = new Exacts(1);
 
     void add(String currency, long high, long low) {
-        if (latest == null || !latest.currency.equals(currency)) latest = sums.computeIfAbsent(currency, Sum::new);
-        Exact next = latest.value().add(new Exact(high, low));
-        latest.high = next.high();
-        latest.low = next.low();
+        if (!currency.equals(latestCurrency)) {
+            latest = sums.computeIfAbsent(currency, _ -> new Exacts(1));
+            latestCurrency = currency;
+        }
+        latest.add(0, high, low);
     }
 
     void add(String currency, Exact change) {
@@ -39,6 +29,8 @@ final class CurrencyTotals {
 
     /** In order of currency. */
     List<Total> list() {
-        return sums.values().stream().map(sum -> new Total(sum.currency, sum.value())).toList();
+        List<Total> totals = new ArrayList<>();
+        sums.forEach((currency, sum) -> totals.add(new Total(currency, sum.get(0))));
+        return totals;
     }
 }

@@ -146,10 +146,28 @@ final class Journal {
         return recorded != null && recorded.cause() instanceof Cause.Payment ? track(recorded) : null;
     }
 
+    /**
+     * How the next transaction names a payment that nothing has happened to, or null if the id is not of one. It reads
+     * only the head of the record.
+     */
+    Cause.@Nullable Earlier untouchedPayment(TransactionId id) {
+        if (id.shard() != shard || id.position() > lastPosition()) return null;
+        Decoder in = new Decoder(store.read(id.position()));
+        long first = in.readLong();
+        long prefix = in.readAdded(first);
+        long time = first < 0 ? ~first : first;
+        boolean untouched = (int) time == id.stamp() && prefix == id.keyPrefix() && in.skipIf(PAYMENT)
+                && sequels.get(RowKeys.position(id.position())) == null;
+        return untouched ? earlier(id.position(), time, prefix) : null;
+    }
+
     /** How the next transaction names an earlier one. */
     Cause.Earlier earlier(Recorded recorded) {
-        return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time(),
-                recorded.transaction().keyPrefix());
+        return earlier(recorded.position(), recorded.time(), recorded.transaction().keyPrefix());
+    }
+
+    private Cause.Earlier earlier(long position, long time, long prefix) {
+        return new Cause.Earlier(lastPosition() + 1 - position, header.clock - time, prefix);
     }
 
     Tracked track(Recorded recorded) {
@@ -157,7 +175,11 @@ final class Journal {
     }
 
     void setSequel(Recorded recorded, Sequel sequel) {
-        sequels.put(RowKeys.position(recorded.position()), sequel);
+        setSequel(recorded.position(), sequel);
+    }
+
+    void setSequel(long position, Sequel sequel) {
+        sequels.put(RowKeys.position(position), sequel);
     }
 
     /** A transaction, and those that its sequel names. */

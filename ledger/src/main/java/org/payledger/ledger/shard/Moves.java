@@ -221,7 +221,7 @@ final class Moves {
         Counters counters = new Counters(account.counters().era() + 1, account.counters().given(),
                 account.counters().received().add(Exact.valueOf(home.creditLimit())));
         counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
-        if (home.debt().signum() > 0) postings.debts.delete(account.key());
+        if (account.owes()) postings.debts.delete(account.key());
         book.setLinks(account, List.of());
         account.setCounters(counters);
 
@@ -242,7 +242,7 @@ final class Moves {
         } else if (account.isHome()) {
             if (!header.follows(RuleVersion.V0_4)) return;
             // After a forced quorum the source may pack it again, and differently.
-            if (account.debt().signum() > 0) postings.debts.delete(account.key());
+            if (account.owes()) postings.debts.delete(account.key());
         }
         account.setRole(role);
         book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != territory.shard).toList());
@@ -252,7 +252,7 @@ final class Moves {
             Link link = Objects.requireNonNull(book.link(account, source));
             book.setLink(account, link.with(link.counters().receive(lacking)));
         }
-        if (account.debt().signum() > 0) postings.debts.put(account.key(), new Rows.Present());
+        if (account.owes()) postings.debts.put(account.key(), new Rows.Present());
     }
 
     private void keep(char kind, byte[] key, Parcel parcel) {

@@ -150,7 +150,7 @@ final class OldPayments {
         later.add(recorded.position() - first.position());
         Sequel.Known known = new Sequel.Known(reported, later);
         journal.setSequel(first, pairing.arrivals().isEmpty() ? known : new Sequel.Paired(known, pairing));
-        if (payment.sequel() == null) overdue.heardOf(first);
+        if (payment.sequel() == null) overdue.heardOf(first.position());
         return new Reply.Posted(recorded, false);
     }
 }

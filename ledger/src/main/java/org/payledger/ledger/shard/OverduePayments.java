@@ -75,7 +75,7 @@ final class OverduePayments {
 
     /** Takes note of a change to a payment. */
     void follow(Recorded payment, Binding before, Binding after) {
-        if (isSilent(before) && !isSilent(after)) heardOf(payment);
+        if (isSilent(before) && !isSilent(after)) heardOf(payment.position());
         if (before.processing() == after.processing()) return;
         byte[] key = RowKeys.concat(SLOW, RowKeys.position(payment.position()));
         if (after.processing()) {
@@ -86,9 +86,9 @@ final class OverduePayments {
         }
     }
 
-    void heardOf(Recorded payment) {
-        if (payment.position() <= header.overduePosition) {
-            anomalies.close(payment, Matter.OVERDUE, "a notification arrived");
+    void heardOf(long payment) {
+        if (payment <= header.overduePosition) {
+            anomalies.close(journal.read(payment), Matter.OVERDUE, "a notification arrived");
         }
     }
 

@@ -65,6 +65,10 @@ final class Payments {
     }
 
     Reply notify(TransactionId id, Notice notice, List<Aid> aids) {
+        Cause.Earlier untouched = onlyConfirms(notice) && header.follows(RuleVersion.V0_4)
+                ? journal.untouchedPayment(id)
+                : null;
+        if (untouched != null) return confirm(untouched);
         Tracked payment = journal.findPayment(id);
         if (payment == null && journal.hasLost(id)) return new Reply.Lost();
         return payment == null ? anomalies.unknownPayment(id, notice) : apply(payment, notice, aids);
@@ -75,7 +79,7 @@ final class Payments {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, aids);
         }
-        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(tracked.recorded());
+        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(journal.earlier(tracked.recorded()));
         Stored payment = load(tracked);
         boolean misfit = misfit(payment, notice);
         // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
@@ -165,11 +169,10 @@ final class Payments {
     }
 
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */
-    private Reply confirm(Recorded payment) {
-        long position = journal.append(new Cause.Notification(journal.earlier(payment), Fact.SUCCEEDED));
-        journal.setSequel(payment,
-                new Sequel.Known(Facts.SUCCEEDED, List.of(position - payment.position())));
-        overdue.heardOf(payment);
+    private Reply confirm(Cause.Earlier payment) {
+        long position = journal.append(new Cause.Notification(payment, Fact.SUCCEEDED)) - payment.positions();
+        journal.setSequel(position, new Sequel.Known(Facts.SUCCEEDED, List.of(payment.positions())));
+        overdue.heardOf(position);
         return Reply.OK;
     }
 

@@ -100,11 +100,11 @@ final class Postings {
             if (account.kind.unlimited()) continue;
             long debit = -leg.amount;
             boolean isForced = forced.test(account);
-            boolean repays = !isForced && account.debt().signum() > 0;
-            boolean lacks = missing(account, debit, repays).signum() > 0;
+            boolean repays = !isForced && account.owes();
+            boolean lacks = account.lacks(debit, repays);
             if (lacks) {
                 boolean swept = holds.releaseExpired(account);
-                lacks = missing(account, debit, repays).signum() > 0;
+                lacks = account.lacks(debit, repays);
                 if (lacks && !swept) return Reply.LATER;
             }
             if (!lacks && (account.isHome() || isForced || isSolvent(aids, account, debit))) {
@@ -117,7 +117,7 @@ final class Postings {
             if (certain && account.isHome()) {
                 indebting = with(indebting, leg);
             } else {
-                needs = with(needs, need(account, debit, missing(account, debit, repays), isForced));
+                needs = with(needs, need(account, debit, account.missing(debit, repays), isForced));
             }
         }
         if (needs != null) return new Reply.Lacking(territory.shard, needs);
@@ -181,7 +181,7 @@ final class Postings {
 
     /** On a home: repays as much debt as its own rights allow. */
     void repay(Account account) {
-        while (account.debt().signum() > 0 && account.rights().signum() > 0) {
+        while (account.owes() && account.rights().signum() > 0) {
             long amount = account.debt().min(account.rights()).min(LARGEST_REPAYMENT).longValueExact();
             post(journal.begin(new Cause.Repayment()),
                     loan.of(move(account.id(), Accounts.owed(account.id()), account.currency, amount)));
@@ -208,12 +208,6 @@ final class Postings {
 
     private boolean isUnknown(String id, List<Aid> aids) {
         return territory.owns(SlotMap.slotOf(id)) || aids.contains(new Aid.Unknown(id));
-    }
-
-    /** The debit, and any debt that must be repaid first, less the part's rights. */
-    private static Exact missing(Account account, long debit, boolean repays) {
-        Exact missing = Exact.valueOf(debit).subtract(account.rights());
-        return repays ? missing.add(account.debt()) : missing;
     }
 
     private void borrowOrRepay(Posting.Line debit, Predicate<Account> forced) {

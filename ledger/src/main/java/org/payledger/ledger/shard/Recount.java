@@ -37,7 +37,7 @@ final class Recount {
     /** Called before an account's row is written. */
     void posted(Account account) {
         if (next.length > 0 && Arrays.compareUnsigned(account.bytes, 0, account.keyLength, next, 0, next.length) < 0) {
-            sums.add(account.currency, account.unstored());
+            account.addChangeTo(sums);
         }
     }
 

@@ -110,7 +110,11 @@ public final class RowKeys {
     }
 
     public static byte[] position(long position) {
-        return ByteBuffer.allocate(POSITION_BYTES).putChar((char) (position >>> 32)).putInt((int) position).array();
+        byte[] key = new byte[POSITION_BYTES];
+        for (int i = 0; i < POSITION_BYTES; i++) {
+            key[i] = (byte) (position >>> (Byte.SIZE * (POSITION_BYTES - 1 - i)));
+        }
+        return key;
     }
 
     /** The position that a key ends with. */

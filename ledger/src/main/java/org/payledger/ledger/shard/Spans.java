@@ -123,7 +123,7 @@ final class Spans {
         Account home = book.find(repay.account());
         if (home == null) return Reply.ABSENT;
         postings.repay(home);
-        boolean worthGathering = home.debt().signum() > 0 && home.atHome().activeLinks() > 0 && repay.aids().isEmpty();
+        boolean worthGathering = home.owes() && home.atHome().activeLinks() > 0 && repay.aids().isEmpty();
         return worthGathering
                 ? new Reply.Lacking(territory.shard, List.of(postings.need(home, 0, home.debt(), false)))
                 : Reply.OK;

@@ -33,7 +33,7 @@ import org.payledger.ledger.store.Store;
  * arguments are the number of customers, and the frames of each kind in each of five rounds.
  */
 public final class ShardBenchmark {
-    private static final int CALLS = 1000;
+    static final int CALLS = 1000;
     private static final int MERCHANTS = 40_000;
     /** The one slot of another shard, whose keys come here for their second step. */
     private static final int FOREIGN = SlotMap.SLOTS - 1;

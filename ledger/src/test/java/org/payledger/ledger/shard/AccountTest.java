@@ -1,0 +1,64 @@
+package org.payledger.ledger.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.protocol.Counters;
+import org.payledger.ledger.protocol.Home;
+import org.payledger.ledger.protocol.Sums;
+
+final class AccountTest {
+    private static final Codec<AccountRow> ROWS = Codec.of(AccountRow.class);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** One account takes every row in turn, so anything left over from the last would show. */
+    @Test
+    void anAccountHasTheBytesAndTheArithmeticOfItsRow() {
+        Account account = new Account();
+        Encoder out = new Encoder(1);
+        for (int i = 0; i < 5000; i++) {
+            Home home = new Home(number(), number(), number(), sum(), sum());
+            boolean atHome = random.nextBoolean();
+            AccountRow row = new AccountRow(AccountKind.MERCHANT, "EUR",
+                    atHome ? new AccountRow.AtHome(home, 300, 2) : new AccountRow.Away(AccountRow.Phase.RETIRING, 7, 8),
+                    new Sums(sum(), sum(), sum(), sum()), new Counters(3, sum(), sum()), number(), number(), 31);
+            account.load(new Decoder(ROWS.encode(row)));
+            assertThat(account.row()).isEqualTo(row);
+            account.write(out);
+            assertThat(out.take()).isEqualTo(ROWS.encode(row));
+
+            Exact rights = row.sums().rights(row.counters()).add(Exact.valueOf(atHome ? home.creditLimit() : 0));
+            Exact debt = atHome ? home.debt() : Exact.ZERO;
+            long amount = number();
+            assertThat(account.rights()).isEqualTo(rights);
+            assertThat(account.missing(amount, true)).isEqualTo(Exact.valueOf(amount).add(debt).subtract(rights));
+            account.post(amount);
+            account.post(-amount / 2);
+            assertThat(account.sums()).isEqualTo(row.sums().post(amount).post(-amount / 2));
+        }
+    }
+
+    /** It holds with or without the compiler's help. */
+    @Test
+    void aPaymentAllocatesLittleMoreThanItsReply() {
+        ShardBenchmark load = new ShardBenchmark(new ThinStore(50_000), 1000);
+        load.run(1);
+        load.run(3);
+        assertThat(load.allocated[ShardBenchmark.Kind.ONE_STEP.ordinal()] / (3 * ShardBenchmark.CALLS)).isLessThan(200);
+    }
+
+    private long number() {
+        return random.nextLong() >>> random.nextInt(1, Long.SIZE);
+    }
+
+    private Exact sum() {
+        return random.nextInt(4) == 0 ? new Exact(random.nextInt(3), random.nextLong()) : Exact.valueOf(number());
+    }
+}
