@@ -49,9 +49,11 @@ and withdrawn when its charge comes. Listing it only after a delay would be quie
 ## Connected accounts
 
 Refusing every connected account's charge that names only a key is the only rule that can never move the wrong payment.
-It would also stop every platform that followed the manual. The rule chosen follows such a charge only if its amount is
-the payment's and nobody better has spoken. An unrelated account with the same key and the same amount can still confirm
-a payment whose own charge never sends any event.
+It also stops every platform that followed 0.3.0's manual, so at first such a charge was followed if its amount was the
+payment's and nobody better had spoken. That was wrong: two shops that number their orders alike also share prices, and the
+stranger's refund then emptied the merchant. It was also the only rule that depended on the order of events. Now a key counts
+only from the platform and from accounts that the operator lists. A platform that has not listed its accounts sees exceptions,
+and loses nothing.
 
 ## What the random stories found
 

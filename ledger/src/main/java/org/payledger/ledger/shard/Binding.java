@@ -25,14 +25,11 @@ final class Binding {
     private final PaymentState state;
     private final List<Attempt> attempts;
     private final long amount;
-    /** The one untrusted account that is heard, if any. */
-    private final @Nullable String guest;
 
     Binding(PaymentState state, long amount) {
         this.state = state;
         this.amount = amount;
         attempts = state.attempts();
-        guest = attempts.isEmpty() ? null : guest();
         bound = attempts.isEmpty() ? NO_CHARGE : choose();
     }
 
@@ -61,7 +58,7 @@ final class Binding {
     /** Whether the payment waits for a slow charge. */
     boolean processing() {
         return status() == Facts.Status.PENDING
-                && attempts.stream().anyMatch(attempt -> attempt.processing() && isHeard(attempt));
+                && attempts.stream().anyMatch(attempt -> attempt.processing() && isTrusted(attempt));
     }
 
     PaymentTotals totals() {
@@ -116,11 +113,11 @@ final class Binding {
             String collected = charge.describe() + " collected "
                     + (charge.captured() == 0 ? "money" : charge.captured())
                     + (disputed.signum() > 0 ? ", with " + disputed + " disputed" : "");
-            return isHeard(attempt)
+            return isTrusted(attempt)
                     ? new Matter(Anomaly.Kind.SECOND_CHARGE, collected + ", but the payment has another charge")
                     : new Matter(Anomaly.Kind.UNMATCHED, collected + ", but is not known to be this payment's");
         }
-        return attempt.failed() && !failsPayment(attempt)
+        return attempt.failed() && !isTrusted(attempt)
                 ? new Matter(Anomaly.Kind.UNMATCHED,
                         charge.describe() + " failed, but is not known to be this payment's")
                 : null;
@@ -142,7 +139,7 @@ final class Binding {
     }
 
     private boolean isCandidate(Attempt attempt) {
-        return attempt.collected() && !hasEnded(attempt) && isHeard(attempt) && !isSuperseded(attempt);
+        return attempt.collected() && !hasEnded(attempt) && isTrusted(attempt) && !isSuperseded(attempt);
     }
 
     /** A failure that names no charge may be of another attempt, so it takes back nothing that was collected. */
@@ -167,36 +164,12 @@ final class Binding {
     }
 
     private boolean chargeFailed() {
-        return attempts.stream().anyMatch(attempt -> attempt.failed() && failsPayment(attempt));
+        return attempts.stream().anyMatch(attempt -> attempt.failed() && isTrusted(attempt));
     }
 
-    private boolean failsPayment(Attempt attempt) {
-        return isTrusted(attempt) || (attempt.collected() && isHeard(attempt));
-    }
-
-    private boolean isHeard(Attempt attempt) {
-        return isTrusted(attempt) || (attempt.charge().account().equals(guest) && isForThisAmount(attempt));
-    }
-
+    /** An account that only has the same key, even for the same amount, may be anybody's. */
     private boolean isTrusted(Attempt attempt) {
         return attempt.charge().trusted() || attempts.stream().map(Attempt::charge)
                 .anyMatch(other -> other.trusted() && other.account().equals(attempt.charge().account()));
-    }
-
-    /**
-     * While nobody trusted has spoken, the first account to collect this very amount is believed. This alone depends on
-     * the order of arrival: by the processor's times, any account with an older charge could take the payment over.
-     */
-    private @Nullable String guest() {
-        if (state.confirmed() || state.failed() || attempts.stream().anyMatch(attempt -> attempt.charge().trusted())) {
-            return null;
-        }
-        return attempts.stream().filter(this::isForThisAmount)
-                .min(Comparator.comparing(attempt -> !attempt.collected()))
-                .map(attempt -> attempt.charge().account()).orElse(null);
-    }
-
-    private boolean isForThisAmount(Attempt attempt) {
-        return attempt.charge().amount() == amount || attempt.charge().captured() == amount;
     }
 }

@@ -25,7 +25,7 @@ final class Processors implements AutoCloseable {
     Processors(NodeConfig config, Healer.Host host, Routes routes) {
         // Without its own section, the endpoint can be tried out with the cluster's secret.
         stripe = new Stripe(requireNonNullElseGet(config.stripe(),
-                () -> new StripeConfig(config.webhookSecrets(), null, null, null, null)), host.clock());
+                () -> new StripeConfig(config.webhookSecrets(), null, null, null, null, null)), host.clock());
         stripe.addTo(routes);
         HealingConfig healing = requireNonNullElse(config.healing(), HealingConfig.DEFAULT);
         stripe.eventList(host.ledger().thread()).ifPresent(list -> healers.add(new Healer(list, healing, host)));

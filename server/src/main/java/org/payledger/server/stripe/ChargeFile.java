@@ -38,7 +38,8 @@ final class ChargeFile {
      * The stored form.
      *
      * @param payment the id that {@code name} was found to mean, or empty. It outlives a key
-     * @param vouched whether an object named the payment by id, which an unrelated account cannot do by chance
+     * @param vouched whether the operator lists its account, or an object named the payment by id, which an unrelated
+     *        account cannot do by chance
      * @param fetched whether Stripe has been asked for the charge
      * @param listed the exceptions that may be open for it
      */

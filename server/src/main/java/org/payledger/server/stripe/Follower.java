@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.model.Anomaly;
@@ -25,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Follows one event: adds it to its charge's file, asks Stripe for what is missing, and tells the ledger whatever the
  * file now shows. What cannot be followed is listed as an exception, which is withdrawn once it can. It blocks.
  */
-record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed, Envelope event) {
+record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed, Set<String> connectedAccounts, Envelope event) {
     private static final int ATTEMPTS = 20;
     private static final String UNNAMED = " has neither " + PaymentName.ID + " nor " + PaymentName.KEY
             + " in its metadata";
@@ -34,6 +35,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event.account(), sighting.charge());
             ChargeFile file = opened.file;
+            file.vouched |= connectedAccounts.contains(file.account);
             boolean agrees = add(file, sighting);
             agrees &= lookUp(file);
             List<Notice> notices = file.send();

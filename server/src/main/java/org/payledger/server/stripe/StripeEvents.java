@@ -2,7 +2,10 @@ package org.payledger.server.stripe;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +28,7 @@ final class StripeEvents {
     private final StripeApi api;
     private final boolean testMode;
     private final boolean ignoreUnnamed;
+    private final Set<String> connectedAccounts;
     private final ChargeFiles files = new ChargeFiles();
     /** The last event in hand for each charge. Taking turns, they share one look-up and do not spoil each other's writes. */
     private final Map<String, CompletableFuture<Result>> turns = new ConcurrentHashMap<>();
@@ -33,6 +37,7 @@ final class StripeEvents {
         this.api = api;
         testMode = Boolean.TRUE.equals(config.testMode());
         ignoreUnnamed = Boolean.TRUE.equals(config.ignoreUnnamed());
+        connectedAccounts = Set.copyOf(Objects.requireNonNullElse(config.connectedAccounts(), List.of()));
     }
 
     /** Completes once the event is durable. A problem that is not retryable means that it cannot be read. */
@@ -68,7 +73,7 @@ final class StripeEvents {
                     ledger);
         }
         if (sighting.isEmpty()) return completedFuture(Result.IGNORED);
-        var follower = new Follower(ledger, files, api, ignoreUnnamed, event);
+        var follower = new Follower(ledger, files, api, ignoreUnnamed, connectedAccounts, event);
         var result = new CompletableFuture<Result>();
         String charge = event.account() + "/" + sighting.charge();
         CompletableFuture<Result> earlier = sighting.charge().isEmpty() ? null : turns.put(charge, result);

@@ -26,6 +26,7 @@ final class StripeRig implements AutoCloseable {
     static final String PATH = "/v1/notifications/stripe";
     static final String SECRET = "whsec_currentsecretcurrentsecret";
     static final String OLD_SECRET = "whsec_formersecretformersecret00";
+    static final String LISTED_ACCOUNT = "acct_listed";
 
     final MemoryLedger ledger = new MemoryLedger(2);
     private final EventLoop loop = new DefaultEventLoop();
@@ -39,7 +40,7 @@ final class StripeRig implements AutoCloseable {
     StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed) throws IOException {
         api = new FakeProcessor(query -> answers.apply(query));
         stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), withApi ? api.url() : null,
-                withApi ? FakeProcessor.API_KEY : null, null, ignoreUnnamed), InstantSource.system());
+                withApi ? FakeProcessor.API_KEY : null, null, ignoreUnnamed, List.of(LISTED_ACCOUNT)), InstantSource.system());
         var routes = new Routes();
         stripe.addTo(routes);
         node = new TestNode(ledger, dir, routes);

@@ -227,6 +227,18 @@ class StripeTest {
     }
 
     @Test
+    void theSameKeyAndAmountAreNotEnoughUnlessTheAccountIsListed() {
+        rig.account.connected = "acct_other";
+        sale().pay().refund(10_000);
+        rig.push();
+        expect("pending 10000", "unmatched");
+        rig.account.connected = StripeRig.LISTED_ACCOUNT;
+        sale().pay().refund(100);
+        rig.push();
+        expect("succeeded 9900", "unmatched");
+    }
+
+    @Test
     void onlyWhatWasCapturedInThePaymentsCurrencyIsConfirmed() {
         new Sale(rig.account, 10_000, "jpy", Map.of("payledger_key", "k")).pay().refund(300);
         assertThat(rig.push()).contains("200 exception");
