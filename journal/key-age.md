@@ -67,8 +67,9 @@ restarted two hours ahead expired every shorter hold.
 | Doubt jumps in both directions | A node that boots with a wrong date would keep it for ten minutes after it was corrected |
 | **Each node doubts its own jumps ahead, and the shard refuses any step of over a week** | Chosen |
 
-The median then does the rest: while a majority runs, it outvotes a node that restarts into the wrong date. A jump of over a week that
-lasts ten minutes is still not followed, since waiting for an operator costs only wrong dates, and following cannot be undone. A shard
+The median then does the rest: while a majority runs, it outvotes a node that restarts into the wrong date. A node that saw a jump last ten
+minutes, and finds ledger time behind by that very jump, moves the time as an operator would. At first that too was left to an operator, but
+a cluster that boots with an old date and is then corrected would have dated its payments wrongly until somebody looked. A shard
 that is added later takes its first time from the others, or it would drag a lagging ledger ahead.
 
 Every unseen step of over a second is now a leap, downtime too. So that elections do not lengthen holds, a new leader carries on the

@@ -50,6 +50,11 @@ public final class MedianClock {
         return steady.jumpMicros();
     }
 
+    /** Whether this node saw its clock jump by about this much, and stay there for ten minutes. */
+    public synchronized boolean sawLastingJump(long micros) {
+        return steady.explains(micros);
+    }
+
     /**
      * The time for a shard's next log entry, which needs the clocks of a majority of its voters. The shard's other
      * nodes count too: with fewer voters than usual, one clock could drag the whole ledger ahead. Only a

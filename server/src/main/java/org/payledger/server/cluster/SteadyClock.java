@@ -16,6 +16,7 @@ final class SteadyClock {
     /** The difference now, and since when it has held. */
     private long latest;
     private long latestSince;
+    private long lastedMicros;
 
     SteadyClock(long dateMicros, long monotonicMicros) {
         trusted = dateMicros - monotonicMicros;
@@ -26,7 +27,10 @@ final class SteadyClock {
         long difference = dateMicros - monotonicMicros;
         if (Math.abs(difference - latest) > TOLERANCE_MICROS) latestSince = monotonicMicros;
         latest = difference;
-        if (Math.abs(latest - trusted) <= TOLERANCE_MICROS || monotonicMicros - latestSince >= PROBATION_MICROS) {
+        if (Math.abs(latest - trusted) <= TOLERANCE_MICROS) {
+            trusted = latest;
+        } else if (monotonicMicros - latestSince >= PROBATION_MICROS) {
+            lastedMicros = latest - trusted;
             trusted = latest;
         }
         return monotonicMicros + Math.min(trusted, latest);
@@ -35,5 +39,10 @@ final class SteadyClock {
     /** How far the date had jumped at the last reading, or 0 if it is believed. */
     long jumpMicros() {
         return latest - trusted;
+    }
+
+    /** Whether ledger time that lags by this much does so because of the last jump that was seen to last. */
+    boolean explains(long lagMicros) {
+        return lagMicros > 0 && Math.abs(lagMicros - lastedMicros) <= PROBATION_MICROS;
     }
 }

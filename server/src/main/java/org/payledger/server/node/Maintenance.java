@@ -9,6 +9,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.MedianClock;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 
@@ -20,11 +21,13 @@ final class Maintenance implements AutoCloseable {
 
     private final Hosts hosts;
     private final Gateway gateway;
+    private final MedianClock clock;
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     private final Chore sweeping;
     private final Chore checkpointing;
 
-    Maintenance(Loop loop, Hosts hosts, Gateway gateway) {
+    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock) {
+        this.clock = clock;
         this.hosts = hosts;
         this.gateway = gateway;
         sweeping = Chore.of(loop, "run the janitors", JANITOR_PERIOD, this::sweep);
@@ -45,7 +48,16 @@ final class Maintenance implements AutoCloseable {
         checkpointing.close();
     }
 
+    /** A shard cannot tell a jump of over a week that has lasted from a wrong date at a restart, but this node can. */
+    private void followLastingJump() {
+        if (hosts.all().stream().anyMatch(host -> clock.sawLastingJump(host.lagMicros()))) {
+            // If it fails, the lag remains and the next sweep tries again.
+            gateway.advanceTime(clock.ownMicros());
+        }
+    }
+
     private void sweep() {
+        followLastingJump();
         for (ShardHost host : hosts.all()) {
             ReplicaStatus status = host.replica().status();
             if (status.phase() == ReplicaStatus.Phase.LEADING && host.number() < gateway.shards()) {

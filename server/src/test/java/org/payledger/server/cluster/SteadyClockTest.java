@@ -31,6 +31,17 @@ class SteadyClockTest {
     }
 
     @Test
+    void onlyAJumpThatLastedLetsLedgerTimeGoFurtherThanAWeek() {
+        error(1, YEAR);
+        error(600, YEAR);
+        assertThat(clock.explains(YEAR)).isFalse();
+        error(601, YEAR);
+        assertThat(clock.explains(YEAR + SECOND)).isTrue();
+        assertThat(clock.explains(YEAR / 12)).as("the lag after a long stop").isFalse();
+        assertThat(clock.explains(2 * YEAR)).as("a second jump, which only others saw").isFalse();
+    }
+
+    @Test
     void aJumpBackAndItsReturnAreFollowedAtOnce() {
         assertThat(error(1, -YEAR)).isEqualTo(-YEAR);
         assertThat(alarms.problems()).hasSize(1);
