@@ -61,8 +61,10 @@ public interface Consensus {
     /**
      * Closes the replica of a group that this node has been removed from, if it is open, and deletes its files. Those
      * that a forced quorum has overruled are set aside instead, so it fails unless one of the group's nodes answers. It also fails on another node's files.
+     *
+     * @param peers the nodes that hold the group now
      */
-    CompletableFuture<Void> delete(int group);
+    CompletableFuture<Void> delete(int group, Collection<Integer> peers);
 
     /** Closes every replica. */
     CompletableFuture<Void> close();

@@ -66,9 +66,9 @@ public final class NodeConsensus implements Consensus {
     }
 
     @Override
-    public CompletableFuture<Void> delete(int group) {
+    public CompletableFuture<Void> delete(int group, Collection<Integer> peers) {
         LocalReplica<?> replica = replicas.get(group);
-        Site site = replica == null ? site(group, List::of) : replica.site;
+        Site site = site(group, () -> peers);
         CompletableFuture<Void> closed = replica == null ? CompletableFuture.completedFuture(null) : replica.close();
         return closed.thenCompose(_ -> onLoop(site, () -> Retirement.retire(site)))
                 .thenRun(() -> replicas.remove(group));

@@ -52,8 +52,12 @@ class ForcedQuorumTest {
         group.await("the order", () -> group.status(0).forcedQuorums() == 1);
         group.lost = letter -> letter.from() == 1;
         group.start(1);
-        group.await(group.node(1).consensus().delete(Group.NUMBER));
+        group.await(group.node(1).consensus().delete(Group.NUMBER, group.hint));
         assertThat(Disk.list(group.data(1).resolve("set-aside"))).hasSize(1);
+
+        // A node that already knows of the move deletes the replica without ever opening it.
+        group.start(2, consensus -> consensus.delete(Group.NUMBER, group.hint));
+        assertThat(Disk.list(group.data(2).resolve("set-aside"))).hasSize(1);
     }
 
     @Test

@@ -171,7 +171,7 @@ class HaltTest {
         group.startAll();
         group.awaitProblem(0, "holds the data of node 1, and this is node 0");
         group.awaitProblem(1, "holds the data of node 0, and this is node 1");
-        assertThatThrownBy(() -> group.await(group.node(0).consensus().delete(Group.NUMBER)))
+        assertThatThrownBy(() -> group.await(group.node(0).consensus().delete(Group.NUMBER, group.hint)))
                 .hasMessageContaining("data of node 1");
         assertThat(group.directory(0).hasLog()).isTrue();
     }

@@ -222,7 +222,7 @@ class ReplicationTest {
         assertThatThrownBy(() -> group.await(group.replica(0).removeMember(0))).hasMessageContaining("hand over");
         group.await(group.replica(0).transferLeadership(3));
         group.await(group.replica(group.leader()).removeMember(0));
-        group.await(group.node(0).consensus().delete(Group.NUMBER));
+        group.await(group.node(0).consensus().delete(Group.NUMBER, group.hint));
         assertThat(Disk.list(group.data(0))).isEmpty();
         group.write(1);
         group.awaitAgreement();

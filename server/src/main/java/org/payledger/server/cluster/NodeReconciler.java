@@ -155,6 +155,6 @@ public final class NodeReconciler {
         LOG.info("Deleting this node's replica of shard {}, which has moved", shard);
         Tended gone = tended.remove(shard);
         if (gone != null) gone.chore().close();
-        return hosts.delete(shard);
+        return hosts.delete(shard, node.map().holdersOf(shard));
     }
 }

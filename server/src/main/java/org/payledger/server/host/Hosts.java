@@ -76,14 +76,14 @@ public final class Hosts {
     }
 
     /** Closes a replica if it is open, and deletes its files. */
-    public CompletableFuture<Void> delete(int shard) {
+    public CompletableFuture<Void> delete(int shard, Collection<Integer> holders) {
         ShardHost host = open.remove(shard);
         CompletableFuture<?> closed = host == null ? CompletableFuture.completedFuture(null) : host.close();
         registry.getMeters().stream()
                 .filter(meter -> meter.getId().getName().startsWith(METRICS)
                         && ("" + shard).equals(meter.getId().getTag("shard")))
                 .forEach(registry::remove);
-        return closed.thenCompose(_ -> consensus.delete(shard))
+        return closed.thenCompose(_ -> consensus.delete(shard, holders))
                 .thenCompose(_ -> loops.ofShard(shard).offload(Loop.Workers.BACKGROUND, () -> {
                     Disk.deleteTree(directory.store(shard));
                     return null;
