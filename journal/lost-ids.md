@@ -22,5 +22,8 @@ new field by complementing the record's first number. Without the field a record
 **Wrong guess.** That an id naming a shard outside the gateway's map must be lost. The map may be stale, and once the key had expired
 the simulation (seed 55) found a real payment missing. The shard is now asked first.
 
-**Not cured.** An old id leads to the new transaction only while its key is retained, and would lead to another if the key were then
-used again. Ids of earlier releases carry no key.
+**A key that is used again.** At first an old id led to whatever held its key, so a late dispute could reach an unrelated payment. The stamp
+was the low 32 bits of the time in microseconds, which cannot date an id. Since the key's prefix already tells apart two transactions in one
+place, a keyed id's stamp now counts seconds, and a claim that came after the retention is not its replacement.
+
+**Not cured.** An old id leads to the new transaction only while its key is retained. Ids of earlier releases carry no key.

@@ -58,7 +58,7 @@ public final class Gateway {
         reads = new BalanceReads(port, calls, spans);
         Invitations invitations = new Invitations(calls, rules.idleMicros());
         errands = new Errands(calls, spans, invitations);
-        lostIds = new LostIds(calls);
+        lostIds = new LostIds(calls, rules);
         notices = new Notices(calls, errands, lostIds);
         keyed = new KeyedRequests(calls, errands, invitations, lostIds, notices);
         snapshots = new Snapshots(calls, spans);

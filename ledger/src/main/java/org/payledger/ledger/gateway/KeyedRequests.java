@@ -154,7 +154,7 @@ final class KeyedRequests {
 
         @Override
         public TransactionId id() {
-            return new TransactionId(shard, position, (int) time, KeyHash.prefix(slot, keyHigh));
+            return TransactionId.of(shard, position, time, KeyHash.prefix(slot, keyHigh));
         }
 
         @Override

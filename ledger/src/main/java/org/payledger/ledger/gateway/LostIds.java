@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Query;
@@ -17,8 +19,11 @@ import org.payledger.ledger.protocol.Reply;
  */
 final class LostIds {
     private final Calls calls;
+    /** A claim that comes longer after an id than this may be of another request, which has used the expired key. */
+    private final long longestResendMicros;
 
-    LostIds(Calls calls) {
+    LostIds(Calls calls, LedgerRules rules) {
+        longestResendMicros = rules.retentionMicros() + rules.windowMicros();
         this.calls = calls;
     }
 
@@ -64,8 +69,11 @@ final class LostIds {
     private CompletableFuture<Reply> byKey(TransactionId id) {
         Query query = new Query.ClaimOf(id.keyPrefix());
         return calls.atOwner(KeyHash.slotOf(id.keyPrefix()), shard -> calls.read(shard, query))
-                .thenCompose(reply -> reply instanceof Reply.KeyClaim found
-                        ? calls.read(found.claim().shard(), new Query.FindKey(found.key(), found.claim().time()))
-                        : completedFuture(reply));
+                .thenCompose(reply -> {
+                    if (!(reply instanceof Reply.KeyClaim found)) return completedFuture(reply);
+                    return id.ageMicrosAt(found.claim().time()) > longestResendMicros
+                            ? completedFuture(Reply.Refused.of(Refusal.Reason.IDEMPOTENCY_KEY_EXPIRED))
+                            : calls.read(found.claim().shard(), new Query.FindKey(found.key(), found.claim().time()));
+                });
     }
 }

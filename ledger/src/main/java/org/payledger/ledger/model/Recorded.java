@@ -5,7 +5,7 @@ import java.util.List;
 /** A transaction and its place. */
 public record Recorded(int shard, long position, Transaction transaction) {
     public TransactionId id() {
-        return new TransactionId(shard, position, (int) time(), transaction.keyPrefix());
+        return TransactionId.of(shard, position, time(), transaction.keyPrefix());
     }
 
     public long time() {
@@ -21,7 +21,7 @@ public record Recorded(int shard, long position, Transaction transaction) {
     }
 
     public TransactionId resolve(Cause.Earlier earlier) {
-        return new TransactionId(shard, position - earlier.positions(), (int) (time() - earlier.micros()),
+        return TransactionId.of(shard, position - earlier.positions(), time() - earlier.micros(),
                 earlier.keyPrefix());
     }
 }

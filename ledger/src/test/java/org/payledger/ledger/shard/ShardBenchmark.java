@@ -106,7 +106,7 @@ public final class ShardBenchmark {
         write(Kind.NOTICE, IntStream.range(0, CALLS).mapToObj(i -> {
             Reply.Paid paid = paid(payments.get(i));
             return new Command.Deliver(
-                    new TransactionId(0, paid.position(), (int) paid.time(), claims.get(i).key().prefix()),
+                    TransactionId.of(0, paid.position(), paid.time(), claims.get(i).key().prefix()),
                     Notice.of(Fact.SUCCEEDED), List.of());
         }).toList()).forEach(reply -> Checks.invariant(reply instanceof Reply.Ok, "a payment is confirmed", reply));
     }

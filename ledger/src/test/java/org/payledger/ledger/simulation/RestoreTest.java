@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,10 +102,24 @@ final class RestoreTest {
         assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
 
+    @Test
+    void aLostIdDoesNotLeadToALaterUseOfItsKey() {
+        TransactionId lost = send(PAYMENT);
+        restore();
+        applied("key-0", PAYMENT);
+        world.pass(TimeUnit.DAYS.toMicros(33));
+        applied("key-0", new Order.Payment("ann", "shop", 500, 0, USD, NONE));
+        assertThat(world.await(gateway.find(lost))).isEmpty();
+        assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        assertThat(world.await(gateway.submit("refund", new Order.Refund(lost, "", 30, NONE))))
+                .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.PAYMENT_NOT_FOUND), false));
+    }
+
     private void restore() {
         for (int shard = 0; shard < backup.size(); shard++) {
             world.shards.get(shard).goBackTo(backup.get(shard));
         }
+        world.pass(TimeUnit.MINUTES.toMicros(1));
         world.setReachable(3, false);
         world.map = world.genesis;
         gateway = world.newGateway();
