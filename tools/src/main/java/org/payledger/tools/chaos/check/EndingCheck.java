@@ -70,8 +70,8 @@ final class EndingCheck {
         Duration leastRealAge = Duration.ofNanos(commit.window().start() - placed.window().end());
         boolean right = switch (commit.cause()) {
             case Capture capture -> capture.amount() <= hold.amount()
-                    && (!time.isAfter(expires) || leastRealAge.compareTo(life) <= 0
-                            || jumps.leastAge(expires.minus(life), commit).compareTo(life) <= 0);
+                    && (!time.isAfter(expires)
+                            || jumps.leastAge(expires.minus(life), commit, leastRealAge, life).compareTo(life) <= 0);
             case null -> !time.isBefore(expires) && mostRealAge.plus(EXPIRY_ALLOWANCE).compareTo(life) >= 0;
             default -> true;
         };

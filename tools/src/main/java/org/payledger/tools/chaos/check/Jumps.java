@@ -12,11 +12,14 @@ record Jumps(Journal journal) {
 
     /**
      * The ledger time up to a commit that must count as having passed. That is all of it, unless ledger time has outrun
-     * the clients' own. From then on, any long step on the commit's partition may have been a jump.
+     * the clients' own. From then on, any long step on the commit's partition may have been a jump. So may one
+     * during a hold's own life, if its capture was sent in time and is stamped over a step later than that.
      */
-    Duration leastAge(Instant since, Commit commit) {
+    Duration leastAge(Instant since, Commit commit, Duration leastRealAge, Duration life) {
         Duration age = Duration.between(since, timeOf(commit));
-        if (!isAhead(commit)) return age;
+        boolean outrun = leastRealAge.compareTo(life) <= 0
+                && age.minus(leastRealAge).compareTo(LONGEST_COUNTED_STEP) > 0;
+        if (!outrun && !isAhead(commit)) return age;
         List<Commit> partition = journal.partitions().stream().filter(commits -> commits.contains(commit)).findAny()
                 .orElseThrow();
         for (int i = partition.indexOf(commit); i > 0 && timeOf(partition.get(i)).isAfter(since); i--) {

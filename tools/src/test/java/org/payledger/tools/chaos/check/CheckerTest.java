@@ -254,6 +254,9 @@ class CheckerTest {
     void onlyRealTimeAgesAHold() {
         holds(captured(held(400).pass(0, 1_000_000)));
         breaks(HOLDS, captured(held(400).pass(100, 90)));
+        Story racing = held(400).pass(60, 0);
+        racing.askSince(59_500_000_000L, new Operation.Capture("k4", "hold_1", 300, 0), created("pay_2"));
+        breaks(HOLDS, racing.postAt(time(60).plusMillis(100), "pay_2", "payment", entries("ann -300, shop 300")));
         Story aged = held(400).pass(0, 1_000_000);
         for (int second = 0; second < 90; second++)
             aged.ask(payout("p" + second, 1), created("trf_" + second)).post(0, "trf_" + second, "transfer",

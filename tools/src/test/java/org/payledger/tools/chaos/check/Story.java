@@ -65,6 +65,10 @@ final class Story {
         return post(partition, new Transaction(id, type, time(++transactions), entries, null, null, null));
     }
 
+    Story postAt(Instant time, String id, String type, List<Entry> entries) {
+        return post(0, new Transaction(id, type, time, entries, null, null, null));
+    }
+
     Story postFact(Fact fact, String entries) {
         return post(0, new Transaction("txn_" + ++transactions, "notification", time(transactions), entries(entries),
                 "pay_1", fact, null));
