@@ -84,7 +84,8 @@ public final class Node {
                 new SlotSpreader(cluster, background, this::leadsFirstShard)::run);
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
-                new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slotsAfterMove()), clock);
+                new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slotsAfterMove()),
+                clock);
     }
 
     /** Starts to gossip, and to tell those who ask how this node is. */

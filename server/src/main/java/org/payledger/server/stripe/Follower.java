@@ -26,7 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
  * Follows one event: adds it to its charge's file, asks Stripe for what is missing, and tells the ledger whatever the
  * file now shows. What cannot be followed is listed as an exception, which is withdrawn once it can. It blocks.
  */
-record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed, Set<String> connectedAccounts, Envelope event) {
+record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
+        Set<String> connectedAccounts, Envelope event) {
     private static final int ATTEMPTS = 20;
     private static final String UNNAMED = " has neither " + PaymentName.ID + " nor " + PaymentName.KEY
             + " in its metadata";

@@ -40,7 +40,8 @@ final class StripeRig implements AutoCloseable {
     StripeRig(Path dir, boolean withApi, boolean ignoreUnnamed) throws IOException {
         api = new FakeProcessor(query -> answers.apply(query));
         stripe = new Stripe(new StripeConfig(List.of(SECRET, OLD_SECRET), withApi ? api.url() : null,
-                withApi ? FakeProcessor.API_KEY : null, null, ignoreUnnamed, List.of(LISTED_ACCOUNT)), InstantSource.system());
+                withApi ? FakeProcessor.API_KEY : null, null, ignoreUnnamed, List.of(LISTED_ACCOUNT)),
+                InstantSource.system());
         var routes = new Routes();
         stripe.addTo(routes);
         node = new TestNode(ledger, dir, routes);

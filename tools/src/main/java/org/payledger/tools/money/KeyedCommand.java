@@ -39,7 +39,7 @@ abstract class KeyedCommand implements Runnable {
         used = key;
         try {
             move();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             if (used == null || refused || (e instanceof CommandFailure own && own.exitCode() == ExitCode.USAGE))
                 throw e;
             throw new CommandFailure((e instanceof CommandFailure ? e.getMessage() : e.toString())

@@ -98,6 +98,12 @@ class LauncherTest {
         }
     }
 
+    @Test
+    void aJvmThatCannotStartIsNoRefusal() throws Exception {
+        install();
+        assertThat(start("-Xmx1k", "pay ann cafe 1 USD --key k").waitFor()).isEqualTo(127);
+    }
+
     /** A jar that names this test's class path stands in for the release's jars. */
     private void install() throws IOException {
         Files.copy(Path.of("../payledger"), Files.createDirectory(dir.resolve("bin")).resolve("payledger"));
