@@ -22,6 +22,7 @@ final class Entries {
     private static final int REPLACED = 11;
     private static final int HEADER_BYTES = 12;
     private static final int ALIGNMENT = 4;
+    private static final int SMALL_CHUNKS = 16;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.CHUNK_BYTES / ALIGNMENT);
 
     private final ChunkPool pool;
@@ -29,6 +30,7 @@ final class Entries {
     private volatile byte[][] chunks = new byte[16][];
     private int lastChunk;
     private int used = ChunkPool.CHUNK_BYTES;
+    private int room;
     private long bytes;
 
     Entries(ChunkPool pool) {
@@ -54,7 +56,7 @@ final class Entries {
         int needed = HEADER_BYTES + keyLength + stored;
         // A row that was rewritten once will be again, and its varints grow.
         int size = (needed + (previous == NONE ? 0 : Long.BYTES) + ALIGNMENT - 1) & -ALIGNMENT;
-        if (size > ChunkPool.CHUNK_BYTES - used) addChunk(size);
+        if (size > room) addChunk(size);
         byte[] chunk = chunks[lastChunk];
         int at = used;
         Bytes.putInt(chunk, at, previous);
@@ -64,14 +66,16 @@ final class Entries {
         System.arraycopy(value, valueOffset, chunk, at + HEADER_BYTES + keyLength, stored);
         if (previous != NONE) chunk(previous)[offset(previous) + REPLACED] = 1;
         used += size;
+        room -= size;
         bytes += size;
         return lastChunk << OFFSET_BITS | at / ALIGNMENT;
     }
 
     private void addChunk(int minBytes) {
-        if (lastChunk > 0) bytes += Math.max(0, ChunkPool.CHUNK_BYTES - used);
+        bytes += room;
         if (++lastChunk == chunks.length) chunks = Arrays.copyOf(chunks, 2 * lastChunk);
-        chunks[lastChunk] = pool.take(minBytes);
+        room = Math.max(minBytes, lastChunk <= SMALL_CHUNKS ? ChunkPool.SMALL_CHUNK_BYTES : ChunkPool.CHUNK_BYTES);
+        chunks[lastChunk] = pool.take(room);
         used = 0;
     }
 
@@ -95,8 +99,8 @@ final class Entries {
         for (int i = from; i < to; i++) {
             byte[] chunk = all[addresses[i] >>> OFFSET_BITS];
             int at = offset(addresses[i]);
-            sum += chunk[at] + chunk[(at + 48) & (ChunkPool.CHUNK_BYTES - 1)]
-                    + chunk[(at + 96) & (ChunkPool.CHUNK_BYTES - 1)];
+            sum += chunk[at] + chunk[Math.min(at + 48, chunk.length - 1)]
+                    + chunk[Math.min(at + 96, chunk.length - 1)];
         }
         Prefetch.keep(sum);
     }

@@ -56,7 +56,7 @@ final class Merge implements Job {
             draft = new RunDraft(tree.directory, tree.shape, rows, whole,
                     journal && whole ? Segment.of(inputs.stream().map(run -> run.info).toList()) : null);
         }
-        // Each replica's checkpoints cut the pieces' blocks differently, so a smallest segment is compressed afresh.
+        // Each replica's checkpoints cut the pieces' blocks differently, so a small segment is compressed afresh.
         boolean copiesBlocks = journal && !(whole && rows == Segment.PAGES);
         if (copiesBlocks ? joinNext(draft) : mergeSome(draft))
             return rowsDone > ROWS_PER_ARRIVAL * (tree.flushedRows() - arrivedBefore) ? REST_NANOS : 0;

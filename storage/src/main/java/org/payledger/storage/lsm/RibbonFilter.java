@@ -50,18 +50,27 @@ final class RibbonFilter implements Filter {
 
     @Override
     public boolean mayHold(long prefix, long hash) {
-        long place = locate(prefix, hash);
+        int partition = 0;
+        for (int left = lowestPrefixes.length; left > 1; left -= left / 2)
+            partition = narrow(partition, left / 2, prefix);
+        long place = locate(partition, hash);
         return solves(place >>> ATTEMPT_BITS, salted(hash, salt, (int) place & ATTEMPT_MASK));
     }
 
     @Override
     public long mayHold(long[] prefixes, long[] hashes, int count, long[] scratch) {
+        // The searches advance together, since each step of one depends on its step before.
+        Arrays.fill(scratch, 0, count, 0);
+        for (int left = lowestPrefixes.length; left > 1; left -= left / 2) {
+            for (int i = 0; i < count; i++)
+                scratch[i] = narrow((int) scratch[i], left / 2, prefixes[i]);
+        }
         for (int i = 0; i < count; i++)
-            scratch[i] = locate(prefixes[i], hashes[i]);
+            scratch[i] = locate((int) scratch[i], hashes[i]);
         long sum = 0;
         for (int i = 0; i < count; i++) {
             long at = (scratch[i] >>> ATTEMPT_BITS) / Long.SIZE * bits;
-            sum += word(at) + word(at + bits + FIRST_BITS - 1);
+            sum += word(at) + word(at + FIRST_BITS - 1) + word(at + bits) + word(at + bits + FIRST_BITS - 1);
         }
         Prefetch.keep(sum);
         long held = 0;
@@ -72,14 +81,14 @@ final class RibbonFilter implements Filter {
         return held;
     }
 
+    /** One step of a binary search, with arithmetic in place of a branch that would be mispredicted half of the time. */
+    private int narrow(int partition, int half, long prefix) {
+        long below = ((prefix >> 1) - (lowestPrefixes[partition + half] >> 1)) >> 63;
+        return partition + (half & ~(int) below);
+    }
+
     /** The first slot of a key's equation, above its partition's attempt. */
-    private long locate(long prefix, long hash) {
-        int partition = 0;
-        for (int left = lowestPrefixes.length; left > 1; left -= left / 2) {
-            // Arithmetic in place of a branch, which would be mispredicted half of the time.
-            long above = ((prefix >> 1) - (lowestPrefixes[partition + left / 2] >> 1)) >> 63;
-            partition += left / 2 & ~(int) above;
-        }
+    private long locate(int partition, long hash) {
         long first = places[partition] >>> ATTEMPT_BITS;
         int attempt = (int) places[partition] & ATTEMPT_MASK;
         int groups = (int) ((places[partition + 1] >>> ATTEMPT_BITS) - first);

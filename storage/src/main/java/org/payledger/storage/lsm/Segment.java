@@ -5,16 +5,16 @@ import java.util.List;
 
 /**
  * A range of the journal's pages that every replica writes as the same bytes, under the same name. So a replica that
- * catches up, or a backup from another replica, copies only the segments that it lacks. Eight segments of one size
- * are joined into one of the next, which keeps the number of files small.
+ * catches up, or a backup from another replica, copies only the segments that it lacks. Thirty-two small segments
+ * are joined into a large one, which keeps the number of files small.
  *
  * <p>A segment's name ends with a digest of its file, so even replicas that disagree never share a name wrongly.
  */
 record Segment(long firstPage, long pages) {
-    /** The smallest segment: 262,144 records, or about 7 MB of payments. */
+    /** A small segment has 262,144 records. */
     static final int PAGES = 1 << 12;
 
-    private static final long[] SIZES = {PAGES, 8 * PAGES, 64 * PAGES};
+    private static final long[] SIZES = {PAGES, 32 * PAGES};
     private static final String PREFIX = "journal-sealed-";
     private static final int DIGEST_BYTES = 16;
 
@@ -41,7 +41,7 @@ record Segment(long firstPage, long pages) {
     }
 
     /**
-     * Finds runs that make up exactly one segment, and are not yet that segment. The larger sizes are made only of
+     * Finds runs that make up exactly one segment, and are not yet that segment. A large one is made only of
      * sealed ones, whose blocks are the same everywhere.
      */
     static MergePolicy.Span due(List<RunInfo> runs) {

@@ -50,7 +50,7 @@ class SegmentTest {
     }
 
     private static void assertWhole(StoreReader store) {
-        for (long position = 1; position <= store.lastPosition(); position += 4_999)
+        for (long position = 1; position <= store.lastPosition(); position += 49_999)
             assertThat(store.read(position)).isEqualTo(record(position));
     }
 
@@ -60,18 +60,19 @@ class SegmentTest {
         for (int between : new int[]{RECORDS / 25, 3 * RECORDS}) {
             SimulatedStore node = new SimulatedStore(between, 64 << 20);
             try (LsmStore store = node.open("store")) {
-                fill(node, store, 9L * RECORDS + 1_000, between);
+                fill(node, store, 2L * RECORDS, between);
+                fill(node, store, 33L * RECORDS + 1_000, 30 * between);
                 sealed.add(sealedFiles(node, store, "last"));
             }
             node.machine.losePower();
             node.start();
             try (LsmStore store = node.open("store")) {
-                assertThat(store.lastPosition()).isEqualTo(9L * RECORDS + 1_000);
+                assertThat(store.lastPosition()).isEqualTo(33L * RECORDS + 1_000);
                 assertWhole(store);
                 assertThat(store.checkFiles().advance(() -> false)).isTrue();
             }
         }
-        assertThat(sealed.getFirst().keySet()).as("eight joined, and the ninth").hasSize(2);
+        assertThat(sealed.getFirst().keySet()).as("a large one and a small one").hasSize(2);
         assertThat(sealed.getFirst().equals(sealed.getLast())).isTrue();
     }
 

@@ -137,8 +137,11 @@ final class ShardDriver {
     private List<Reply> apply(List<Command> commands) {
         Frames.start(frame);
         commands.forEach(command -> Frames.COMMANDS.write(frame, command));
+        byte[] calls = Frames.finish(frame, 0);
+        // A node would send cold reads to a worker. Here this thread makes them as it applies.
+        shard.prefetcher().prefetch(List.of(new Decoder(calls)));
         shard.begin(nowMicros, new Stopwatch(1, nowMicros));
-        Decoder in = new Decoder(shard.apply(Frames.finish(frame, 0), true));
+        Decoder in = new Decoder(shard.apply(calls, true));
         shard.end();
         Frames.open(in);
         List<Reply> replies = new ArrayList<>();
