@@ -96,10 +96,11 @@ final class KeyBook {
 
     @Nullable
     KeyResult result(int slot, long keyHigh, long keyLow, long claimTime) {
-        KeyResult result = results.get(RowKeys.result(resultRow, claimTime, keyHigh, keyLow));
-        if (result != null || !territory.tenure().mayHaveOwned(slot, claimTime)) return result;
-        ClaimRow row = claims.get(RowKeys.key(claimRow, slot, keyHigh, keyLow));
-        return row == null || row.positionFor(claimTime) == 0 ? null : new KeyResult.Posted(row.position());
+        if (territory.tenure().mayHaveOwned(slot, claimTime)) {
+            ClaimRow row = claims.get(RowKeys.key(claimRow, slot, keyHigh, keyLow));
+            if (row != null && row.positionFor(claimTime) != 0) return new KeyResult.Posted(row.position());
+        }
+        return results.get(RowKeys.result(resultRow, claimTime, keyHigh, keyLow));
     }
 
     void putResult(KeyedCommand command, long claimTime, KeyResult result) {

@@ -3,8 +3,10 @@ package org.payledger.ledger.shard;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.store.StoreReader;
@@ -28,31 +30,25 @@ public final class Prefetcher {
         this.guard = guard;
         this.header = header;
         this.moves = moves;
-        readSet = new ReadSet(store, false);
-    }
-
-    /** Brings what a log entry's frames will read into the processor's cache. Returns false if it needs the disk. */
-    public boolean prefetch(List<Decoder> frames) {
-        return readSet.prefetch(frames, territory.tenure(), header.parkedKeys > 0);
+        readSet = new ReadSet(store);
     }
 
     /**
-     * The reads that applying a log entry will make, for another thread to make first.
+     * Tells the store what a log entry's frames will read.
      *
      * @param begin starts the entry on a shard
+     * @return the reads that another thread should make first, or null if applying the entry needs no disk
      */
-    public Consumer<StoreReader> readsOf(List<Decoder> frames, Consumer<Shard> begin) {
-        Territory.Tenure tenure = territory.tenure();
-        boolean parked = header.parkedKeys > 0;
+    public @Nullable Consumer<StoreReader> prefetch(List<Decoder> frames, Consumer<Shard> begin) {
+        ReadSet.Missing missing = readSet.prefetch(frames, territory.tenure(), header.parkedKeys > 0);
+        if (missing == null) return null;
         Function<StoreReader, Shard> copies = shard.copies();
         return view -> {
-            ReadSet reads = new ReadSet(view, true);
-            reads.prefetch(frames, tenure, parked);
-            reads.fetch();
-            if (reads.unforeseen.isEmpty()) return;
+            List<Command> unforeseen = ReadSet.fetch(missing, view);
+            if (unforeseen.isEmpty()) return;
             Encoder frame = new Encoder(256);
             Frames.start(frame);
-            reads.unforeseen.forEach(command -> Frames.COMMANDS.write(frame, command));
+            unforeseen.forEach(command -> Frames.COMMANDS.write(frame, command));
             Shard copy = copies.apply(view);
             begin.accept(copy);
             copy.apply(frame.take(), false);

@@ -26,8 +26,8 @@ import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
- * Names the rows and records that the common commands of a log entry will read, and collects the other commands. It
- * changes nothing, so a row that it misses costs only time.
+ * Names the rows and records that the common commands of a log entry will read, and tells which are not in
+ * memory. It changes nothing, so a row that it misses costs only time.
  */
 final class ReadSet {
     private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
@@ -35,8 +35,14 @@ final class ReadSet {
     private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
     private static final Codec<Sequel> SEQUELS = Codec.of(Sequel.class);
 
-    /** The commands whose reads only applying them can tell. */
-    final List<Command> unforeseen = new ArrayList<>();
+    /**
+     * What a worker must read before an entry can be applied without waiting.
+     *
+     * @param commands those whose reads could not all be named from memory
+     */
+    record Missing(List<Row> rows, List<Command> commands) {}
+
+    record Row(Table table, byte[] key) {}
 
     private final StoreReader store;
     private final boolean mayWait;
@@ -47,10 +53,16 @@ final class ReadSet {
     private final MessageDigest sha256 = Hashes.sha256();
     private byte[] key = new byte[64];
     private String currency = "";
-    private boolean warm;
+    private @Nullable Missing missing;
+    /** Whether the way from one row to the next has led to the disk, since this was last cleared. */
+    private boolean blocked;
+
+    ReadSet(StoreReader store) {
+        this(store, false);
+    }
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
-    ReadSet(StoreReader store, boolean mayWait) {
+    private ReadSet(StoreReader store, boolean mayWait) {
         this.store = store;
         this.mayWait = mayWait;
         Arrays.setAll(keys, _ -> new Keys());
@@ -60,12 +72,12 @@ final class ReadSet {
      * Names what some frames read, in place of the last ones, and tells the store.
      *
      * @param parked whether any key has notices waiting for it
-     * @return whether all of it is in memory
+     * @return null if all of it is in memory
      */
-    boolean prefetch(List<Decoder> frames, Territory.Tenure tenure, boolean parked) {
-        warm = true;
+    @Nullable
+    Missing prefetch(List<Decoder> frames, Territory.Tenure tenure, boolean parked) {
+        missing = null;
         currency = "";
-        unforeseen.clear();
         for (Table table : TABLES) {
             keys(table).clear();
         }
@@ -75,48 +87,59 @@ final class ReadSet {
                 if (keyed.read(in)) {
                     add(keyed, tenure, parked);
                 } else {
-                    Command command = Frames.COMMANDS.read(in);
-                    if (!foresee(command)) unforeseen.add(command);
+                    add(Frames.COMMANDS.read(in));
                 }
             }
         }
         for (Table table : TABLES) {
-            if (keys(table).count() > 0) warm &= store.prefetch(table, keys(table));
-        }
-        if (warm && !mayWait) followKeys();
-        return warm && unforeseen.isEmpty();
-    }
-
-    /** Reads the rows that were named, and those that they lead to. */
-    void fetch() {
-        followKeys();
-        for (Table table : List.of(Table.ACCOUNTS, Table.SPANS, Table.STATES, Table.NOTICES)) {
-            for (int i = 0; i < keys(table).count(); i++) {
-                has(table, keys(table), i);
+            Keys named = keys(table);
+            boolean warm = named.count() == 0 || store.prefetch(table, named);
+            boolean leadsOn = table == Table.CLAIMS || table == Table.RESULTS;
+            for (int i = 0; (leadsOn || !warm) && i < named.count(); i++) {
+                blocked = named.isCold(i);
+                if (leadsOn && !blocked) follow(table, copy(named, i), named.length(i));
+                if (blocked) missing().rows.add(new Row(table, Arrays.copyOf(copy(named, i), named.length(i))));
             }
         }
+        return missing;
     }
 
-    /** A key that is known already leads to its first answer. */
-    private void followKeys() {
-        Keys claims = keys(Table.CLAIMS);
-        for (int i = 0; i < claims.count(); i++) {
-            if (has(Table.CLAIMS, claims, i)) {
-                isWarm(positionOf(RowKeys.keyOf(Arrays.copyOf(key, RowKeys.KEY_BYTES)), 0), mayWait);
+    /** Reads what is missing from a view. Returns the commands whose reads only applying them can tell. */
+    static List<Command> fetch(Missing missing, StoreReader view) {
+        ReadSet reads = new ReadSet(view, true);
+        missing.rows.forEach(row -> reads.follow(row.table, row.key, row.key.length));
+        List<Command> unforeseen = missing.commands.stream().filter(command -> !reads.foresee(command)).toList();
+        for (Table table : TABLES) {
+            Keys named = reads.keys(table);
+            for (int i = 0; i < named.count(); i++) {
+                reads.follow(table, reads.copy(named, i), named.length(i));
             }
         }
-        Keys results = keys(Table.RESULTS);
-        for (int i = 0; i < results.count(); i++) {
-            if (has(Table.RESULTS, results, i)) isWarm(positionIn(Arrays.copyOf(key, RowKeys.RESULT_BYTES)), mayWait);
-        }
+        return unforeseen;
     }
 
-    /** Looks a named row up, and leaves its key in {@link #key}. */
-    private boolean has(Table table, Keys named, int index) {
-        int length = named.length(index);
-        if (key.length < length) key = new byte[length];
-        System.arraycopy(named.bytes(), named.offset(index), key, 0, length);
-        return store.find(table, key, length, found);
+    /** Reads a row. An idempotency key that is known already leads on to its first answer. */
+    private void follow(Table table, byte[] row, int length) {
+        if (!store.find(table, row, length, found)) return;
+        if (table == Table.CLAIMS) isWarm(positionOf(RowKeys.keyOf(Arrays.copyOf(row, length)), 0), mayWait);
+        if (table == Table.RESULTS) isWarm(positionIn(Arrays.copyOf(row, length)), mayWait);
+    }
+
+    /** Copies a named key to the start of an array, which it returns. */
+    private byte[] copy(Keys named, int index) {
+        if (key.length < named.length(index)) key = new byte[named.length(index)];
+        System.arraycopy(named.bytes(), named.offset(index), key, 0, named.length(index));
+        return key;
+    }
+
+    private Missing missing() {
+        if (missing == null) missing = new Missing(new ArrayList<>(), new ArrayList<>());
+        return missing;
+    }
+
+    private void add(Command command) {
+        blocked = false;
+        if (!foresee(command) || blocked) missing().commands.add(command);
     }
 
     private void add(KeyedCommand command, Territory.Tenure tenure, boolean parked) {
@@ -132,9 +155,9 @@ final class ReadSet {
         add(command.aids);
         if (command.pays) {
             add(command.payment);
-        } else if (command.other != null && !foresee(command.other)) {
+        } else if (command.other != null) {
             // No claim of this time can have lapsed or have a result, so a rehearsal gets as far as the order.
-            unforeseen.add(new Command.Execute(command.key(), Long.MAX_VALUE, command.other, List.of(), command.aids));
+            add(new Command.Execute(command.key(), Long.MAX_VALUE, command.other, List.of(), command.aids));
         }
     }
 
@@ -161,6 +184,9 @@ final class ReadSet {
 
     private boolean foresee(Command command) {
         switch (command) {
+            case Command.Execute execute -> {
+                return foresee(execute.order());
+            }
             case Command.Deliver deliver -> {
                 add(deliver.aids());
                 return foresee(deliver.payment().position(), Payments.onlyConfirms(deliver.notice()));
@@ -216,7 +242,9 @@ final class ReadSet {
     private long positionOf(KeyHash hash, long knownClaimTime) {
         byte[] claim = row(Table.CLAIMS, RowKeys.key(hash));
         ClaimRow claimed = claim == null ? null : ClaimRow.CODEC.decode(claim);
-        if (claimed != null && claimed.position() != 0) return claimed.position();
+        if (claimed != null && claimed.position() != 0
+                && (knownClaimTime == 0 || claimed.positionFor(knownClaimTime) != 0))
+            return claimed.position();
         long claimTime = claimed != null && knownClaimTime == 0 ? claimed.claim().time() : knownClaimTime;
         return claimTime == 0 ? 0 : positionIn(RowKeys.result(claimTime, hash.digest()));
     }
@@ -230,7 +258,7 @@ final class ReadSet {
     private boolean isWarm(long position, boolean read) {
         if (position < 1 || position > store.lastPosition()) return false;
         if (!mayWait && !store.prefetchRecord(position)) {
-            warm = false;
+            blocked = true;
             return false;
         }
         if (read) store.read(position);
@@ -242,7 +270,7 @@ final class ReadSet {
         single.clear();
         single.add(row, 0, row.length);
         if (mayWait || store.prefetch(table, single)) return store.get(table, row);
-        warm = false;
+        blocked = true;
         return null;
     }
 

@@ -25,7 +25,7 @@ public interface StoreReader {
     /**
      * Says that these rows will be read soon, so that the store can wait for memory once and not once for each.
      *
-     * @return false if reading them may have to wait for the disk
+     * @return false if reading some may have to wait for the disk; those are {@linkplain Keys#markCold marked}
      */
     default boolean prefetch(Table table, Keys keys) {
         return true;

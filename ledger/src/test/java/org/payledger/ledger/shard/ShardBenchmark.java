@@ -155,7 +155,7 @@ public final class ShardBenchmark {
 
     private byte[] apply(byte[] frame) {
         FrameCheck.commands(frame);
-        shard.prefetcher().prefetch(List.of(new Decoder(frame)));
+        shard.prefetcher().prefetch(List.of(new Decoder(frame)), _ -> {});
         shard.begin(nowMicros, new Stopwatch(1, nowMicros));
         byte[] answer = shard.apply(new Decoder(frame), true, nowMicros);
         shard.end();

@@ -18,6 +18,7 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /** Simulated logs are applied by a replica that has nothing in memory when an entry begins, but what it has fetched. */
@@ -54,9 +55,10 @@ final class PrefetchTest {
             Consumer<Shard> begin = shard -> shard.begin(entry.clock(), entry.stopwatch());
             cold.inMemory.clear();
             cold.onLoop = true;
-            if (!prefetcher.prefetch(calls(entry))) {
+            Consumer<StoreReader> missing = prefetcher.prefetch(calls(entry), begin);
+            if (missing != null) {
                 cold.onLoop = false;
-                prefetcher.readsOf(calls(entry), begin).accept(cold);
+                missing.accept(cold);
                 cold.onLoop = true;
             }
             for (Shard shard : List.of(fetching, plain)) {
@@ -100,11 +102,15 @@ final class PrefetchTest {
         /** A filter tells that a row is absent without the disk. */
         @Override
         public boolean prefetch(Table table, Keys keys) {
+            boolean warm = true;
             for (int i = 0; i < keys.count(); i++) {
                 byte[] key = Arrays.copyOfRange(keys.bytes(), keys.offset(i), keys.offset(i) + keys.length(i));
-                if (rows.get(table, key) != null && !inMemory.contains(place(table, key))) return false;
+                if (rows.get(table, key) != null && !inMemory.contains(place(table, key))) {
+                    keys.markCold(i);
+                    warm = false;
+                }
             }
-            return true;
+            return warm;
         }
 
         @Override

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
@@ -21,9 +22,9 @@ import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.protocol.FrameCheck;
-import org.payledger.ledger.shard.Prefetcher;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.Caller.Refusal;
 import org.payledger.storage.DamagedStore;
@@ -196,10 +197,10 @@ public final class ShardHost {
             if (!open.store().hasRoom(wake)) return false;
             if (index == fetchedIndex) return true;
             Batch batch = Batch.decode(entry);
-            Prefetcher prefetcher = open.shard().prefetcher();
-            if (prefetcher.prefetch(batch.calls())) return true;
+            Consumer<StoreReader> missing = open.shard().prefetcher().prefetch(batch.calls(), batch::beginOn);
+            if (missing == null) return true;
             fetchedIndex = index;
-            open.store().fetch(prefetcher.readsOf(batch.calls(), batch::beginOn), wake);
+            open.store().fetch(missing, wake);
             return false;
         }
 

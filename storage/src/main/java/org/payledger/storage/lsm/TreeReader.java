@@ -21,6 +21,7 @@ final class TreeReader {
     private final boolean mostlyAbsent;
     private final Row row = new Row();
     private final long[] hashes;
+    private final long[] unsifted = new long[Prefetch.ROWS];
     private final int[] addresses;
     private @Nullable RunCursor cursor;
 
@@ -123,6 +124,7 @@ final class TreeReader {
         }
         if (keys.count() > 1) expected.add(hashes, all);
         if (!mostlyAbsent && layers.allInMemory()) return true;
+        System.arraycopy(hashes, 0, unsifted, 0, all);
         int count = mostlyAbsent && keys.count() > 1 ? all : active.sift(hashes, prefixes, all, addresses);
         for (int i = 0; i < layers.frozen.size(); i++) {
             Memtable frozen = layers.frozen.get(i);
@@ -135,6 +137,11 @@ final class TreeReader {
         // Views are short-lived, so remembering would cost them more than it saves.
         for (int i = 0; i < count && pinned == null; i++) {
             if ((suspects >>> i & 1) == 0) absences.add(prefixes[i], hashes[i]);
+        }
+        for (long rest = suspects; rest != 0; rest &= rest - 1) {
+            for (int i = 0; i < all; i++) {
+                if (unsifted[i] == hashes[Long.numberOfTrailingZeros(rest)]) keys.markCold(from + i);
+            }
         }
         return suspects == 0;
     }

@@ -139,7 +139,7 @@ final class ShardDriver {
         commands.forEach(command -> Frames.COMMANDS.write(frame, command));
         byte[] calls = Frames.finish(frame, 0);
         // A node would send cold reads to a worker. Here this thread makes them as it applies.
-        shard.prefetcher().prefetch(List.of(new Decoder(calls)));
+        shard.prefetcher().prefetch(List.of(new Decoder(calls)), _ -> {});
         shard.begin(nowMicros, new Stopwatch(1, nowMicros));
         Decoder in = new Decoder(shard.apply(calls, true));
         shard.end();
