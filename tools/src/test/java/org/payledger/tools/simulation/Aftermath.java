@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Reply;
@@ -23,10 +22,11 @@ record Aftermath(Cluster cluster, Callers callers) {
         feed.stream().flatMap(List::stream).flatMap(transaction -> transaction.entries().stream())
                 .forEach(entry -> balances.merge(entry.account(), entry.amount(), Long::sum));
         assertThat(balances.values().stream().mapToLong(Long::longValue).sum()).as("the feed's sum").isZero();
-        assertThat(ask(new Operation.TakeSnapshot()).as(Views.Snapshot.class).totals().values()).containsOnly(0L);
+        assertThat(callers.ask(new Operation.TakeSnapshot()).as(Views.Snapshot.class).totals().values())
+                .containsOnly(0L);
         Map<OpenAccount, Views.Account> shown = new LinkedHashMap<>();
         for (OpenAccount account : cluster.plan.people().accounts()) {
-            Views.Account read = ask(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
+            Views.Account read = callers.ask(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
             assertThat(read.balance()).as("the mended balance of %s", account.id())
                     .isEqualTo(balances.getOrDefault(account.id(), 0L)).isGreaterThanOrEqualTo(-account.creditLimit());
             shown.put(account, read);
@@ -40,12 +40,6 @@ record Aftermath(Cluster cluster, Callers callers) {
     }
 
     private Reply payOut(OpenAccount account, long amount) {
-        return ask(Traffic.payOut(account, amount));
-    }
-
-    private Reply ask(Operation operation) {
-        CompletableFuture<Reply> reply = callers.call(operation);
-        callers.awaitAnswers();
-        return reply.join();
+        return callers.ask(Traffic.payOut(account, amount));
     }
 }

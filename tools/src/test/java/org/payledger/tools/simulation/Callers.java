@@ -126,6 +126,13 @@ final class Callers implements Caller {
         return reply;
     }
 
+    /** Runs the simulation until this and every other request has its answer. */
+    Reply ask(Operation operation) {
+        CompletableFuture<Reply> reply = call(operation);
+        awaitAnswers();
+        return reply.join();
+    }
+
     void awaitAnswers() {
         try {
             cluster.demand("every answer", () -> open.isEmpty() && stepsToCome == 0);

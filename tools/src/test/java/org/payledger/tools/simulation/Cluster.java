@@ -33,8 +33,6 @@ final class Cluster {
     /** No node has this address. */
     static final int SPARE_MACHINE = 30;
 
-    private static final long DAY_MICROS = 86_400_000_000L;
-
     final Simulation simulation;
     final Scheduler scheduler;
     final Plan plan;
@@ -56,7 +54,10 @@ final class Cluster {
         scheduler = simulation.scheduler();
         random = scheduler.random().split();
         invariants = new Invariants(this);
-        var rules = new LedgerRules(random.nextLong(), DAY_MICROS, 30 * DAY_MICROS, LedgerRules.FOR_EVER,
+        Duration window = plan.shortKeys() ? KeyExpiry.WINDOW : Duration.ofDays(1);
+        Duration retention = plan.shortKeys() ? KeyExpiry.RETENTION : Duration.ofDays(30);
+        var rules = new LedgerRules(random.nextLong(), window.toNanos() / 1000, retention.toNanos() / 1000,
+                LedgerRules.FOR_EVER,
                 plan.idleAfter().toNanos() / 1000);
         SlotMap slots = SlotMap.even(plan.shards());
         ClusterMap map = new ClusterMap(ClusterMap.FORMAT, "simulated", 1, plan.replicas(), rules, slots, slots, null,

@@ -24,6 +24,7 @@ import org.payledger.ledger.gateway.Invalid;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
@@ -116,8 +117,17 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
 
     private CompletableFuture<Delivery> deliver(Operation.Notify notify) {
         var said = notify.fact();
-        Notice notice = Notice.of(new Fact(Fact.Type.valueOf(constant(said.type())),
-                requireNonNullElse(said.refund(), requireNonNullElse(said.dispute(), "")), said.amount()));
+        Fact fact = new Fact(Fact.Type.valueOf(constant(said.type())),
+                requireNonNullElse(said.refund(), requireNonNullElse(said.dispute(), "")), said.amount());
+        Notice notice = Notice.of(fact);
+        if (notify.channel() instanceof Operation.Channel.Stripe(long amount, String currency)) {
+            var charge = new Charge("", "ch_" + notify.payment(), currency, amount, amount, 1, true);
+            notice = fact.type().isPayment()
+                    ? new Notice.Captured(charge)
+                    : fact.type().isRefund()
+                            ? new Notice.Refund(charge, fact, "", 0)
+                            : new Notice.Dispute(charge, fact, 0, 0);
+        }
         return notify.paymentKey() != null
                 ? gateway.notifyByKey(notify.paymentKey(), notice, wanted)
                 : gateway.notify(id(requireNonNull(notify.payment())), notice, wanted);

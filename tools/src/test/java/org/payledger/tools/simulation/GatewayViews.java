@@ -15,6 +15,7 @@ import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Ids;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentTotals;
 import org.payledger.ledger.model.PaymentView;
@@ -96,15 +97,23 @@ record GatewayViews(Ids ids) {
         String type = switch (cause) {
             case Cause.Legs _ -> "transaction";
             case Cause.HoldEnd _ -> "hold_end";
+            case Cause.Reported _ -> "notification";
             default -> cause.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+        };
+        Cause.Notification notice = switch (cause) {
+            case Cause.Notification plain -> plain;
+            case Cause.Reported(var payment, Notice.Refund refund) -> new Cause.Notification(payment, refund.fact());
+            case Cause.Reported(var payment, Notice.Dispute dispute) -> new Cause.Notification(payment, dispute.fact());
+            case Cause.Reported captured -> new Cause.Notification(captured.payment(), Fact.SUCCEEDED);
+            default -> null;
         };
         return new Views.Transaction(ids.format(row), type, instant(row.time()),
                 row.entries().stream().map(entry -> new Views.Entry(entry.account(), entry.amount(), entry.currency()))
                         .toList(),
-                cause instanceof Cause.Notification notice
+                notice != null
                         ? ids.format(Ids.PAYMENT, row.resolve(notice.payment()))
                         : null,
-                cause instanceof Cause.Notification notice ? fact(notice.fact()) : null,
+                notice != null ? fact(notice.fact()) : null,
                 cause instanceof Cause.HoldEnd end ? ids.format(Ids.HOLD, row.resolve(end.hold())) : null);
     }
 

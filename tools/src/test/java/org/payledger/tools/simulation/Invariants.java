@@ -167,9 +167,11 @@ final class Invariants {
         }
     }
 
-    private static Map<String, Long> checksums(StoreView view) {
+    private Map<String, Long> checksums(StoreView view) {
         Map<String, Long> sums = new TreeMap<>();
         for (Table table : Table.values()) {
+            // Each store drops expired rows in its own time.
+            if (table.expires() && cluster.plan.shortKeys()) continue;
             var rows = new CRC32C();
             view.scan(table, new byte[0], (key, value) -> {
                 rows.update(key);

@@ -11,12 +11,14 @@ import org.payledger.tools.chaos.load.Population;
  * The sizes, settings and faults of one run. Each seed leaves most faults out, since a few that come often line up in
  * ways that many rare ones never do.
  *
+ * @param shortKeys whether keys are kept for minutes, and the run goes on until some have expired
  * @param rounds how often faults strike
  * @param burst the most stories that start around each fault
  * @param probeEvery replicas' states are compared at the log indexes that this divides
  */
 record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
-        long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, Population people, Set<Fault> faults,
+        long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, boolean shortKeys, Population people,
+        Set<Fault> faults,
         int rounds, int burst, int probeEvery) {
 
     /** Consecutive seeds take the faults in turn, so that a few of them include every one. */
@@ -34,7 +36,8 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
                 random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
                 Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),
-                Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), people, faults,
+                Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), seed % 101 == 100, people,
+                faults,
                 random.nextInt(4, 17), random.nextInt(3, 16), 4 << random.nextInt(4));
     }
 }

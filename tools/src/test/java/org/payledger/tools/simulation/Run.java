@@ -63,6 +63,7 @@ final class Run {
             evidence.accept(history);
         }
         if (!cluster.lostWrites) judge(history);
+        if (cluster.plan.shortKeys() && !cluster.lostWrites) traffic.outliveAKey();
         Scheduler scheduler = cluster.scheduler;
         return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));

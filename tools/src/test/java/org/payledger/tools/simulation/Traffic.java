@@ -14,6 +14,7 @@ import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.load.Population;
+import org.payledger.tools.chaos.load.Processors;
 import org.payledger.tools.chaos.load.Races;
 import org.payledger.tools.chaos.load.Races.Story;
 import org.payledger.tools.chaos.load.Readers;
@@ -57,6 +58,7 @@ final class Traffic {
         readers = new Readers(callers::call, people, recorder, 4 << random.nextInt(8));
         List<Story> all = new ArrayList<>(new Races(callers, people, random).stories());
         all.add(new Story(16, new StandardMix(callers, people, random)::nextPayment));
+        all.add(new Story(8, new Processors(callers, people, recorder, random, null)::next));
         all.addAll(List.of(reading(() -> readers.snapshot(random)), reading(() -> readers.balances(random, 5)),
                 reading(() -> readers.statement(random)), reading(() -> readers.statementInTinyPages(random)),
                 reading(() -> readers.payments(random)),
@@ -98,6 +100,10 @@ final class Traffic {
         CompletableFuture<List<List<Views.Transaction>>> feed = readers.everything(random);
         cluster.demand("the feed", feed::isDone);
         new Aftermath(cluster, callers).check(feed.join());
+    }
+
+    void outliveAKey() {
+        new KeyExpiry(cluster, callers, random).check();
     }
 
     History history(List<List<Views.Transaction>> feed) {

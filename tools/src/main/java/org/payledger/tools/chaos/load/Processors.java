@@ -20,7 +20,7 @@ import org.payledger.tools.chaos.history.Views.Created;
 import org.payledger.tools.chaos.history.Views.Payment;
 
 /** Payments whose facts come by the other ways: as Stripe's events, or only in a list. Call it on its caller's loop. */
-final class Processors {
+public final class Processors {
     private static final Reply NEVER_PUSHED = Reply.none("listed, and never pushed");
 
     private final Caller caller;
@@ -31,7 +31,8 @@ final class Processors {
     private final Set<String> unhealed = ConcurrentHashMap.newKeySet();
 
     /** @param list null if the cluster reads none of ours */
-    Processors(Caller caller, Population people, Recorder recorder, RandomGenerator random, @Nullable EventList list) {
+    public Processors(Caller caller, Population people, Recorder recorder, RandomGenerator random,
+            @Nullable EventList list) {
         this.caller = caller;
         this.people = people;
         this.recorder = recorder;
@@ -39,7 +40,7 @@ final class Processors {
         this.list = list;
     }
 
-    void next() {
+    public void next() {
         whenPaid(this::throughStripe);
         if (list != null) whenPaid((pay, id) -> onlyListed(list, pay, id));
     }

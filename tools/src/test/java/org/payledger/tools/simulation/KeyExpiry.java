@@ -1,0 +1,45 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Reply;
+
+/** Keeps sending a key until it has outlived its retention, on real stores. The model knows no expiry, so this comes last. */
+record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
+    static final Duration WINDOW = Duration.ofMinutes(2);
+    static final Duration RETENTION = Duration.ofMinutes(1);
+
+    private static final Duration STEP = Duration.ofSeconds(15);
+    /** Time in which a shard has no leader ages no key. */
+    private static final Duration ALLOWANCE = Duration.ofMinutes(1);
+
+    void check() {
+        Duration life = WINDOW.multipliedBy(2).plus(RETENTION);
+        String key = (random.nextBoolean() ? "{c0}" : "") + "expiring " + random.nextLong();
+        var pay = new Operation.Pay(key, "c0", "m0", 1, 0, "USD", null);
+        Reply first = callers.ask(pay);
+        long paidNanos = cluster.scheduler.nowNanos();
+        Reply latest = first;
+        Duration age = Duration.ZERO;
+        while (latest.sameResult(first)) {
+            assertThat(age).as("the age of a key that is still known").isLessThan(life.plus(ALLOWANCE));
+            if (random.nextInt(4) == 0) restartANode();
+            cluster.scheduler.runFor(STEP);
+            latest = callers.ask(pay);
+            age = Duration.ofNanos(cluster.scheduler.nowNanos() - paidNanos);
+        }
+        assertThat(age).as("the age of a key that was forgotten").isGreaterThan(life.minus(STEP));
+        assertThat(latest.status()).isEqualTo(201);
+        assertThat(callers.ask(pay).sameResult(latest)).as("the new result is replayed").isTrue();
+        cluster.diary.reached.add(Rare.KEY_EXPIRED);
+    }
+
+    private void restartANode() {
+        int id = random.nextInt(cluster.plan.nodes());
+        cluster.machine(id).kill();
+        cluster.start(id);
+    }
+}
