@@ -778,6 +778,25 @@ paths:
                 count: {type: integer, minimum: 1, maximum: 4096}
       responses:
         '200': {$ref: '#/components/responses/ClusterMap'}
+  /v1/cluster/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Raise the cluster's version by one, which switches its rules and formats on for good (admin)
+      description: >-
+        It is 422 `cluster_change_refused` unless every node that is not removed answers and supports the version. A
+        version that has been reached changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              additionalProperties: false
+              properties:
+                version: {type: integer, minimum: 1}
+      responses:
+        '200': {$ref: '#/components/responses/ClusterMap'}
   /v1/cluster/time:
     post:
       operationId: advanceTime
@@ -1082,9 +1101,10 @@ components:
     NodeIds: {type: array, items: {type: integer}}
     Status:
       type: object
-      required: [version, node, map_version, settled, nodes, shards, traffic, problems]
+      required: [version, cluster_version, node, map_version, settled, nodes, shards, traffic, problems]
       properties:
         version: {type: string}
+        cluster_version: {type: integer, description: The version whose rules and formats are switched on.}
         node: {type: integer, description: The node that answered.}
         map_version: {type: integer}
         settled: {type: boolean, description: Whether every node and replica and slot is in its place.}
@@ -1100,6 +1120,12 @@ components:
               state: {enum: [up, catching_up, down]}
               membership: {enum: [joining, active, dead, draining]}
               version: {type: [string, 'null']}
+              supports:
+                type: [object, 'null']
+                description: The cluster versions that the node's release can serve.
+                properties:
+                  oldest: {type: integer}
+                  newest: {type: integer}
               payments_per_second: {type: integer}
               disk_bytes: {type: integer}
         shards:

@@ -27,7 +27,7 @@ final class Handshake extends ByteToMessageDecoder {
     /** Who this end is. */
     record Identity(int node, long process, byte[] secret) {}
 
-    /** Versions cover everything that nodes send each other. Two nodes talk if their ranges meet. */
+    /** Versions cover the framing of messages, whose contents follow the cluster's version. Ranges must meet. */
     static final int OLDEST_VERSION = 4;
     static final int NEWEST_VERSION = 4;
     static final int MAGIC = 0x504c_4447;

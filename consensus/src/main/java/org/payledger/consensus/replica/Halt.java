@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.core.Diverged;
 import org.payledger.consensus.log.Damaged;
+import org.payledger.ledger.codec.LaterFormat;
 import org.payledger.storage.UnknownFormat;
 
 /** Why a replica stopped, and what it must do before it runs again. */
@@ -44,6 +45,7 @@ final class Halt extends RuntimeException {
             case Damaged damaged -> new Halt(Remedy.REBUILD, String.valueOf(damaged.getMessage()));
             case Diverged diverged -> new Halt(Remedy.STOP, String.valueOf(diverged.getMessage()));
             case UnknownFormat unknown -> new Halt(Remedy.REOPEN, String.valueOf(unknown.getMessage()));
+            case LaterFormat later -> new Halt(Remedy.REOPEN, String.valueOf(later.getMessage()));
             case FileSystemException named when named.getReason() == null ->
                 new Halt(Remedy.REOPEN, "its disk failed: " + named);
             case IOException io -> new Halt(Remedy.REOPEN, "its disk failed: " + io.getMessage());
@@ -57,7 +59,8 @@ final class Halt extends RuntimeException {
         for (Throwable inner = cause; inner != null; inner = inner.getCause()) {
             // A file that was there a moment ago and is gone now is damage, and not a passing error.
             boolean passing = inner instanceof IOException && !(inner instanceof NoSuchFileException);
-            if (passing || inner instanceof UnknownFormat || inner instanceof Halt) return of(inner);
+            if (passing || inner instanceof UnknownFormat || inner instanceof LaterFormat || inner instanceof Halt)
+                return of(inner);
         }
         return new Halt(Remedy.DOUBT, "its state machine failed: " + cause, cause);
     }

@@ -61,6 +61,13 @@ public final class Codec<T> {
         return values;
     }
 
+    /** The cluster version from which a value may be sent or stored, or 0 if it uses nothing that is {@link Since} one. */
+    public int versionOf(T value) {
+        Decoder in = new Decoder(encode(value));
+        read(in);
+        return in.needed();
+    }
+
     public void write(Encoder out, T value) {
         coder.write(out, value);
     }

@@ -13,6 +13,7 @@ public final class Decoder {
     private byte[] bytes;
     private int at;
     private int end;
+    private int needed;
 
     public Decoder(byte[] bytes) {
         this(bytes, 0, bytes.length);
@@ -29,6 +30,7 @@ public final class Decoder {
         bytes = source;
         at = from;
         end = from + length;
+        needed = 0;
         return this;
     }
 
@@ -115,6 +117,32 @@ public final class Decoder {
     /** Reads a record's {@link Added} component, given its first one as that was written. */
     public long readAdded(long first) {
         return first < 0 ? readFixed() : 0;
+    }
+
+    /**
+     * Reads the block of {@link Additions} that belongs to the next record, if it has one.
+     *
+     * @param known how many additions this release knows the record to have
+     */
+    public @Nullable Decoder readAdditions(int level, int known) {
+        return at < end && bytes[at] == Additions.MARK ? readMarked(level, known) : null;
+    }
+
+    private @Nullable Decoder readMarked(int level, int known) {
+        if (end - at < 3 || bytes[at + 1] != 0 || bytes[at + 2] != level) return null;
+        skip(3);
+        if (readByte() > known) throw new LaterFormat("a field of a record");
+        int length = readLength();
+        return new Decoder(bytes, skip(length), length);
+    }
+
+    /** The highest {@link Since} of all that has been read and may not be ignored, or 0. */
+    public int needed() {
+        return needed;
+    }
+
+    void need(int version) {
+        needed = Math.max(needed, version);
     }
 
     public long readFixed() {

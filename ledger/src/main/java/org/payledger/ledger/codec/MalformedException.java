@@ -1,7 +1,7 @@
 package org.payledger.ledger.codec;
 
 /** The bytes are not an encoding of the expected type. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits LaterFormat {
     public MalformedException(String message) {
         super(message);
     }

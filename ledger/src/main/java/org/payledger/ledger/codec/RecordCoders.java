@@ -5,6 +5,7 @@ import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
@@ -25,6 +26,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,8 @@ final class RecordCoders {
     private static final ClassDesc DECODER = describe(Decoder.class);
     private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, ENCODER, CD_Object);
     private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, DECODER);
+    /** No component can have this name. */
+    private static final String ADDITIONS = "@additions";
     /** What the names of the {@link Encoder}'s and {@link Decoder}'s methods for a type end with. */
     private static final Map<Class<?>, String> SCALARS = Map.of(long.class, "Long", int.class, "Int", boolean.class,
             "Boolean", String.class, "String", byte[].class, "Bytes", Exact.class, "Exact");
@@ -56,17 +60,28 @@ final class RecordCoders {
     private final List<Coder> coders = new ArrayList<>();
     /** Whether the last part is {@link Added}, and so is written with the first. */
     private final boolean extended;
+    /** The types of the {@link Since} components, which are not among the parts. */
+    private final List<ClassDesc> additions = new ArrayList<>();
+    private final boolean hasAdditions;
+    private final int level;
 
     private RecordCoders(Class<?> type) {
         target = describe(type);
         generated = ClassDesc.of(type.getName() + "$Coder");
         for (RecordComponent component : type.getRecordComponents()) {
+            if (component.isAnnotationPresent(Since.class)) {
+                additions.add(describe(component.getType()));
+                continue;
+            }
             String scalar = component.isAnnotationPresent(Fixed.class) ? "Fixed" : SCALARS.get(component.getType());
             if (component.getAnnotatedType().isAnnotationPresent(Nullable.class)) scalar = null;
             if (scalar == null) coders.add(Coders.of(component.getAnnotatedType()));
             parts.add(new Part(component.getName(), describe(component.getType()), scalar));
         }
         extended = !parts.isEmpty() && type.getRecordComponents()[parts.size() - 1].isAnnotationPresent(Added.class);
+        level = Additions.levelOf(type);
+        hasAdditions = !additions.isEmpty() || type.isAnnotationPresent(Since.class);
+        if (hasAdditions) coders.add(new Additions(type));
     }
 
     /** The class is the record's nestmate, so the record may be private. */
@@ -85,9 +100,7 @@ final class RecordCoders {
 
     private void build(ClassBuilder type) {
         type.withFlags(ACC_PUBLIC | ACC_FINAL).withSuperclass(CODER);
-        for (Part part : parts) {
-            if (part.scalar == null) type.withField(part.name, CODER, ACC_STATIC | ACC_FINAL);
-        }
+        fields().forEach(name -> type.withField(name, CODER, ACC_STATIC | ACC_FINAL));
         type.withMethodBody(CLASS_INIT_NAME, MTD_void, ACC_STATIC, this::initialise)
                 .withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC,
                         code -> code.aload(0).invokespecial(CODER, INIT_NAME, MTD_void).return_())
@@ -95,17 +108,24 @@ final class RecordCoders {
                 .withMethodBody("read", READ, ACC_PUBLIC, this::read);
     }
 
+    /** The names of the fields that hold the coders, in their order. */
+    private List<String> fields() {
+        return Stream.concat(parts.stream().filter(part -> part.scalar == null).map(Part::name),
+                hasAdditions ? Stream.of(ADDITIONS) : Stream.empty()).toList();
+    }
+
     private void initialise(CodeBuilder code) {
         int index = 0;
-        for (Part part : parts) {
-            if (part.scalar != null) continue;
+        for (String name : fields()) {
             code.ldc(DynamicConstantDesc.ofNamed(BSM_CLASS_DATA_AT, DEFAULT_NAME, CODER, index++))
-                    .putstatic(generated, part.name, CODER);
+                    .putstatic(generated, name, CODER);
         }
         code.return_();
     }
 
     private void write(CodeBuilder code) {
+        if (hasAdditions)
+            code.getstatic(generated, ADDITIONS, CODER).aload(1).aload(2).invokevirtual(CODER, "write", WRITE);
         if (extended) {
             code.aload(1);
             for (Part part : List.of(parts.getFirst(), parts.getLast())) {
@@ -127,6 +147,14 @@ final class RecordCoders {
     }
 
     private void read(CodeBuilder code) {
+        int added = code.allocateLocal(TypeKind.REFERENCE);
+        if (hasAdditions) {
+            code.getstatic(generated, ADDITIONS, CODER).aload(1).invokevirtual(CODER, "read", READ)
+                    .checkcast(CD_Object.arrayType()).astore(added);
+        } else if (level != Additions.CLOSED) {
+            code.aload(1).loadConstant(level).iconst_0()
+                    .invokevirtual(DECODER, "readAdditions", MethodTypeDesc.of(DECODER, CD_int, CD_int)).pop();
+        }
         // An object that is made after its components needs no clearing first.
         int[] slots = new int[parts.size()];
         for (int i = 0; i < slots.length - (extended ? 1 : 0); i++) {
@@ -144,8 +172,10 @@ final class RecordCoders {
         code.new_(target).dup();
         for (int i = 0; i < slots.length; i++)
             code.loadLocal(TypeKind.from(parts.get(i).type), slots[i]);
-        code.invokespecial(target, INIT_NAME, MethodTypeDesc.of(CD_void, parts.stream().map(Part::type).toList()))
-                .areturn();
+        for (int i = 0; i < additions.size(); i++)
+            code.aload(added).loadConstant(i).aaload().checkcast(additions.get(i));
+        List<ClassDesc> types = Stream.concat(parts.stream().map(Part::type), additions.stream()).toList();
+        code.invokespecial(target, INIT_NAME, MethodTypeDesc.of(CD_void, types)).areturn();
     }
 
     /** Reads the added component into a new slot, and undoes the complement of the first one. */

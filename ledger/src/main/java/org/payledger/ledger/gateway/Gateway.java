@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
@@ -26,6 +27,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.RuleVersion;
 
 /**
  * The ledger's operations. A future fails with {@link Unavailable} when the outcome is unknown, and with
@@ -41,6 +43,7 @@ public final class Gateway {
     final Errands errands;
     final Notices notices;
 
+    private final Supplier<RuleVersion> agreed;
     private final Ids ids;
     private final LostIds lostIds;
     private final BalanceReads reads;
@@ -49,8 +52,17 @@ public final class Gateway {
     private final Statements statements;
     private final Listings listings;
 
-    /** @param map may be out of date, at a cost in speed */
+    /** A gateway of a cluster that is at this release's version. */
     public Gateway(ShardPort port, LedgerRules rules, Supplier<SlotMap> map) {
+        this(port, rules, map, () -> RuleVersion.LATEST);
+    }
+
+    /**
+     * @param map may be out of date, at a cost in speed
+     * @param agreed the cluster's version, as far as this node has heard
+     */
+    public Gateway(ShardPort port, LedgerRules rules, Supplier<SlotMap> map, Supplier<RuleVersion> agreed) {
+        this.agreed = agreed;
         this.rules = rules;
         ids = new Ids(rules);
         calls = new Calls(port, map);
@@ -68,6 +80,19 @@ public final class Gateway {
 
     public Ids ids() {
         return ids;
+    }
+
+    /**
+     * Throws {@link Unavailable} if a request uses something that the cluster has not switched on. That is not final,
+     * since another node may have heard of the switch first, and taken the same request.
+     */
+    public <T> void requireSwitchedOn(Class<T> type, T request) {
+        RuleVersion version = agreed.get();
+        int needed = version == RuleVersion.LATEST ? 0 : Codec.of(type).versionOf(request);
+        if (needed > version.number()) {
+            throw new Unavailable("the request uses a feature of cluster version " + needed
+                    + ", which is off until an operator runs `payledger cluster finalize`", false);
+        }
     }
 
     public int shards() {

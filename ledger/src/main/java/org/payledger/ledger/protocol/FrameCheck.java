@@ -24,8 +24,11 @@ public final class FrameCheck {
 
     private FrameCheck() {}
 
-    /** @throws MalformedException if the frame must not be logged */
-    public static void commands(byte[] frame) {
+    /**
+     * @return the cluster version that the frame {@linkplain Decoder#needed needs}
+     * @throws MalformedException if the frame must not be logged
+     */
+    public static int commands(byte[] frame) {
         Decoder in = new Decoder(frame);
         time(Frames.open(in));
         KeyedCommand keyed = new KeyedCommand();
@@ -36,6 +39,7 @@ public final class FrameCheck {
                 command(Frames.COMMANDS.read(in));
             }
         }
+        return in.needed();
     }
 
     private static void keyed(KeyedCommand command) {

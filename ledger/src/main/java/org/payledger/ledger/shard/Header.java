@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -18,6 +19,7 @@ import org.payledger.ledger.store.Table;
 
 /** A shard's clock and running figures. */
 public final class Header {
+    /** The format of the rows up to {@link RuleVersion#V0_4}. After that it is the number of the rules. */
     private static final int FORMAT = 2;
     /** A later kind is stored only once it has been counted, so that older logs make the header that they first made. */
     private static final int FIRST_ANOMALY_KINDS = 5;
@@ -37,8 +39,8 @@ public final class Header {
     long sealTime;
     long overduePosition;
     long parkedKeys;
-    /** Not stored: the rules of the log entry that is being applied. What a read answers must not depend on them. */
-    RuleVersion ruleVersion = RuleVersion.LATEST;
+    /** The rules of the latest log entry. Those before V0_4 are not stored, so no read may depend on them. */
+    RuleVersion ruleVersion;
     final Ageing ageing;
     /** The sums of the stored balances. */
     final CurrencyTotals totals = new CurrencyTotals();
@@ -49,6 +51,7 @@ public final class Header {
     Header(Store store, LedgerRules rules) {
         this.store = store;
         Stored stored = read(store);
+        ruleVersion = rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));
         ageing = new Ageing(rules, readAgeing(store));
         clock = stored.clock;
         chain = stored.chain;
@@ -66,13 +69,16 @@ public final class Header {
             return new Stored(0, new byte[32], 0, 0, 0, 0, Collections.nCopies(FIRST_ANOMALY_KINDS, 0L),
                     List.of());
         }
-        Decoder in = new Decoder(bytes);
-        int format = in.readByte();
-        if (format < 1 || format > FORMAT) {
-            throw new MalformedException(
-                    "the shard's data has format " + format + "; this release reads 1 to " + FORMAT);
-        }
-        return CODEC.read(in);
+        rulesOf(bytes);
+        return CODEC.read(new Decoder(bytes, 1, bytes.length - 1));
+    }
+
+    /** Throws unless this release can read the rows that a stored header belongs to. */
+    private static RuleVersion rulesOf(byte @Nullable [] header) {
+        int format = header == null ? FORMAT : new Decoder(header).readByte();
+        if (format > RuleVersion.V0_4.number()) return RuleVersion.numbered(format, "a shard's data");
+        if (format < 1 || format > FORMAT) throw new MalformedException("the shard's data has format " + format);
+        return RuleVersion.V0_4;
     }
 
     /** A claim earlier than this time is forgotten, and may have left the store with its result. */
@@ -87,6 +93,11 @@ public final class Header {
         if (in.readByte() == 1) return Ageing.Stored.NONE;
         CODEC.read(in);
         return AGEING.read(in);
+    }
+
+    /** Takes up a log entry's rules. Rows that later rules have written never go back to earlier ones. */
+    void enter(RuleVersion version) {
+        if (version.atLeast(ruleVersion) || RuleVersion.V0_4.atLeast(ruleVersion)) ruleVersion = version;
     }
 
     /** Whether the present log entry is applied by the rules of a version, or by later ones. */
@@ -113,7 +124,7 @@ public final class Header {
         List<Total> sums = totals.list();
         sums.forEach(total -> Checks.invariant(total.net().signum() == 0, "balances sum to zero", total.currency()));
         Encoder out = new Encoder(128);
-        out.writeByte(FORMAT);
+        out.writeByte(RuleVersion.V0_4.atLeast(ruleVersion) ? FORMAT : ruleVersion.number());
         CODEC.write(out, new Stored(clock, chain, sealPosition, sealTime, overduePosition, parkedKeys, openAnomalies,
                 sums));
         AGEING.write(out, ageing.stored());

@@ -134,7 +134,7 @@ public final class Shard {
      * @param forcedQuorums how often the quorum had been forced when the entry was proposed
      */
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
-        header.ruleVersion = version;
+        header.enter(version);
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums);
         long time = leaps.timeOfEntry(leaderClockMicros, stopwatch);
         holds.beginEntry();
@@ -198,6 +198,11 @@ public final class Shard {
     /** How far ledger time is behind the leader's date, if that is too far for it to follow by itself; otherwise 0. */
     public long lagMicros() {
         return leaps.lagMicros();
+    }
+
+    /** The rules for the next log entry: the cluster's, unless this shard has applied later ones. */
+    public RuleVersion rulesFor(RuleVersion agreed) {
+        return header.follows(agreed) ? header.ruleVersion : agreed;
     }
 
     public ShardStatus status() {

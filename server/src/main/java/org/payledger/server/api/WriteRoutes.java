@@ -76,6 +76,7 @@ final class WriteRoutes {
     private static void createAccount(Fields body, Answers answers, int item) {
         Gateway gateway = answers.request.gateway();
         AccountDefinition definition = Orders.definition(body);
+        gateway.requireSwitchedOn(AccountDefinition.class, definition);
         Json.Body document = answers.preference == Preference.MINIMAL
                 ? json -> Documents.minimal(json, definition.id())
                 : json -> AccountRoutes.writeNew(json, definition);
@@ -86,6 +87,7 @@ final class WriteRoutes {
     private void submit(Orders kind, String id, IdempotencyKey key, Fields body, Answers answers, int item) {
         Gateway gateway = answers.request.gateway();
         Order order = kind.read(body, id, gateway.ids());
+        gateway.requireSwitchedOn(Order.class, order);
         answers.hasPayments |= kind == Orders.PAYMENT;
         Attempt attempt = new Attempt(answers, item, kind == Orders.PAYMENT || kind == Orders.CAPTURE ? traffic : null);
         if (!key.ambiguous() && !Precedents.areNeeded(order)) {

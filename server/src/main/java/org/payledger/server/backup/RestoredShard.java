@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Register;
+import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -25,6 +26,8 @@ public final class RestoredShard {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
         try (DurableStore store = Storage.create(MEMORY_BYTES).open(work)) {
             store.restore(checkpoint);
+            // This throws if the backup is of a later cluster version.
+            Header.read(store);
             turnApiKeysOff(store);
             Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();

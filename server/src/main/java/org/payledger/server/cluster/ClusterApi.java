@@ -2,6 +2,7 @@ package org.payledger.server.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -48,6 +49,11 @@ public final class ClusterApi {
             int count = (int) request.fields("count").integer("count", 1, ClusterMap.MAX_SHARDS);
             return change(map -> map.withShards(count));
         });
+        routes.post("/v1/cluster/finalize", Permission.ADMIN, request -> {
+            int version = (int) request.fields("version").integer("version", 1, Integer.MAX_VALUE);
+            return node.register().latest().thenCompose(this::reports)
+                    .thenCompose(reports -> change(map -> Finalization.to(version, map, reports)));
+        });
     }
 
     /** Requests share a survey, but only one that begins after they arrived, so that none is told of an earlier state. */
@@ -66,9 +72,13 @@ public final class ClusterApi {
         ClusterMap map = node.maps().current();
         long clockMicros = node.gossip().clockMicros();
         var exceptions = openExceptions(map);
-        return census.survey(map.present().stream().map(Member::id).toList())
+        return reports(map)
                 .thenCompose(reports -> exceptions.thenCompose(open -> node.loop().offload(Loop.Workers.BACKGROUND,
                         () -> ClusterStatus.of(map, census.own(), clockMicros, reports, open.orElse(null)))));
+    }
+
+    private CompletableFuture<List<NodeReport>> reports(ClusterMap map) {
+        return census.survey(map.present().stream().map(Member::id).toList());
     }
 
     /** Empty if some shard does not answer in time. */

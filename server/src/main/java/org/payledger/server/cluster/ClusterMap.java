@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.Member.State;
 
@@ -17,6 +18,7 @@ import org.payledger.server.cluster.Member.State;
  * What every node knows of the cluster. Of two maps, the higher version is the later. Methods that change the map
  * throw {@link IllegalArgumentException}, with a message for the operator, if the change makes no sense.
  *
+ * @param format the {@link #clusterVersion}, except that version 4 keeps the format 1 of earlier releases
  * @param cluster random, and new after a restore, which keeps the ledger's own id
  * @param replicas how many copies each shard should have
  * @param genesis the slots with which the ledger was made
@@ -27,14 +29,17 @@ import org.payledger.server.cluster.Member.State;
  */
 public record ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
         SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements) {
-    public static final int FORMAT = 1;
+    /** The format of a new cluster's map, and the latest that this release reads. */
+    public static final int FORMAT = formatAt(RuleVersion.LATEST.number());
+    static final int FIRST_FORMAT = 1;
     public static final int MAX_SHARDS = 4096;
     static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
     private static final long VERSIONS_PER_FORCED_QUORUM = 1_000_000_000;
     private static final Placement UNFOUNDED = new Placement(List.of(), null, List.of());
 
     public ClusterMap {
-        require(format == FORMAT, "the cluster map has format " + format + ", and this release knows only " + FORMAT);
+        require(format == formatAt(format) && format <= FORMAT,
+                "the cluster map has format " + format + ", and this release knows none after " + FORMAT);
         members = List.copyOf(members);
         placements = List.copyOf(placements);
     }
@@ -53,6 +58,20 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 .plan(with(members.stream().map(member -> member.with(State.ACTIVE)).toList(), placements));
         return planned.with(planned.members,
                 planned.placements.stream().map(shard -> new Placement(shard.goal(), null, shard.goal())).toList());
+    }
+
+    /** The version that the nodes have agreed on, whose rules and formats are switched on. */
+    public int clusterVersion() {
+        return Math.max(format, RuleVersion.V0_4.number());
+    }
+
+    private static int formatAt(int clusterVersion) {
+        return clusterVersion > RuleVersion.V0_4.number() ? clusterVersion : FIRST_FORMAT;
+    }
+
+    ClusterMap atClusterVersion(int next) {
+        return new ClusterMap(formatAt(next), cluster, version, replicas, rules, genesis, slots, moving, members,
+                placements);
     }
 
     public Member member(int node) {

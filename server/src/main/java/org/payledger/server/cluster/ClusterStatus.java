@@ -19,7 +19,8 @@ import org.payledger.server.audit.Finding;
  * @param openExceptions null while some shard cannot be read
  * @param problems sentences for an operator; none if all is well
  */
-public record ClusterStatus(String version, int node, long mapVersion, boolean settled, List<Node> nodes,
+public record ClusterStatus(String version, int clusterVersion, int node, long mapVersion, boolean settled,
+        List<Node> nodes,
         List<Shard> shards,
         @Nullable Long openExceptions, Traffic traffic, Audit audit, List<String> problems) {
     private static final long WILD_CLOCK_MICROS = 5_000_000;
@@ -29,7 +30,7 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
      * @param membership its state in the map
      */
     public record Node(int id, String url, String zone, String state, String membership, @Nullable String version,
-            long paymentsPerSecond, long diskBytes) {}
+            @Nullable ClusterVersions supports, long paymentsPerSecond, long diskBytes) {}
 
     /** @param caughtUp those of the replicas that lead or follow */
     public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, List<Integer> caughtUp,
@@ -56,7 +57,8 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
         var audit = new Audit(reports.stream().mapToLong(report -> report.audit().lagMillis()).max().orElse(0) / 1000.0,
                 reports.stream().flatMap(report -> report.audit().findings().stream()).map(Finding::sentence).toList());
         if (!audit.findings().isEmpty()) problems.add("The audit has findings.");
-        return new ClusterStatus(own.version(), own.node(), map.version(), map.isSettled(), nodes, shards,
+        return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
+                shards,
                 openExceptions, traffic, audit, problems);
     }
 
@@ -65,7 +67,7 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
         if (report == null) {
             problems.add("Node " + member.id()
                     + (member.state() == Member.State.JOINING ? " has not started yet." : " does not answer."));
-            return new Node(member.id(), member.url(), member.zone(), "down", membership, null, 0, 0);
+            return new Node(member.id(), member.url(), member.zone(), "down", membership, null, null, 0, 0);
         }
         long ahead = report.clockMicros() - clockMicros;
         if (Math.abs(ahead) > WILD_CLOCK_MICROS) {
@@ -78,7 +80,7 @@ public record ClusterStatus(String version, int node, long mapVersion, boolean s
                 problems.add("Node " + member.id() + ", shard " + replica.shard() + ": " + replica.problem());
         }
         return new Node(member.id(), member.url(), member.zone(), report.ready() ? "up" : "catching_up", membership,
-                report.version(),
+                report.version(), report.supports(),
                 report.paymentsPerSecond(), report.replicas().stream().mapToLong(NodeReport.Replica::diskBytes).sum());
     }
 

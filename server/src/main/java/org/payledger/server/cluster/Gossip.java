@@ -67,7 +67,8 @@ public final class Gossip {
     /** Starts to ping and to answer. */
     public void start(Supplier<List<Integer>> fitToLead, Census census) {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
-                .encode(new Pong(clock.ownMicros(), maps.current().version(), fitToLead.get(), warmth.isWarm()));
+                .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.ruleVersion().number(),
+                        fitToLead.get(), warmth.isWarm()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -177,6 +178,7 @@ public final class Gossip {
     }
 
     private void heard(int node, Contact contact, long announced, Pong pong) {
+        maps.heardOf(pong.clusterVersion());
         clock.heard(node, pong.clockMicros());
         contact.fitToLead = pong.fitToLead();
         contact.warm = pong.warm();

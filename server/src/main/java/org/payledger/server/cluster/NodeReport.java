@@ -10,9 +10,17 @@ import org.payledger.server.audit.AuditStatus;
  *
  * @param problems sentences for an operator, about work that is not one replica's
  */
-public record NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond,
+public record NodeReport(int node, String version, ClusterVersions supports, boolean ready, long clockMicros,
+        long paymentsPerSecond,
         long p50Micros,
         long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
+    /** The report of a node that runs this release. */
+    public NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond, long p50Micros,
+            long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
+        this(node, version, ClusterVersions.THIS_RELEASE, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
+                replicas, audit, problems);
+    }
+
     /** One replica on the node. */
     public record Replica(int shard, Phase phase, long appliedIndex, long diskBytes, @Nullable String problem) {}
 }

@@ -30,7 +30,7 @@ sealed interface Question {
      * @param fitToLead the shards that the node is caught up on; none if it is stopping
      * @param warm see {@link Warmth}
      */
-    record Pong(long clockMicros, long mapVersion, List<Integer> fitToLead, boolean warm) {}
+    record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm) {}
 
     record Reports(List<NodeReport> reports) {}
 

@@ -50,6 +50,11 @@ public final class ConfigFiles {
 
     /** Reads a file whose {@code format} field must have the given value. */
     public static <T> T read(Path file, int format, Class<T> type) throws IOException {
+        return read(file, format, format, type);
+    }
+
+    /** Reads a file whose {@code format} field must be in a range. */
+    public static <T> T read(Path file, int oldest, int newest, Class<T> type) throws IOException {
         JsonNode tree;
         try {
             tree = MAPPER.readTree(Files.readAllBytes(file));
@@ -59,8 +64,10 @@ public final class ConfigFiles {
         }
         int found = tree.path("format").asInt(0);
         if (found == 0) throw new IOException(file + " is empty, or has no number in its field 'format'");
-        if (found != format) {
-            throw new IOException(file + " has format " + found + ", and this release knows only format " + format);
+        if (found < oldest || found > newest) {
+            throw new IOException(file + " has format " + found + ", and this release knows only format "
+                    + (oldest == newest ? "" : oldest + " to ") + newest
+                    + (found > newest ? ": run the release that wrote it, or a later one" : ""));
         }
         return convert(file, tree, type);
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.LaterFormat;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
@@ -30,15 +31,13 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
     private static final byte UNTIMED = 1;
     private static final byte COUNTED = 3;
     private static final byte FORMAT = 4;
-    /** A version is written as its place in this list. */
-    private static final List<RuleVersion> VERSIONS = List.of(RuleVersion.values());
 
     byte[] encode() {
         Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest format is written");
         int size = 2 + 3 * Long.BYTES + Integer.BYTES;
         for (Part frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
-        ByteBuffer entry = ByteBuffer.allocate(size).put(FORMAT).put((byte) VERSIONS.indexOf(rules))
+        ByteBuffer entry = ByteBuffer.allocate(size).put(FORMAT).put((byte) rules.ordinal())
                 .putLong(clockMicros).putLong(reading.run())
                 .putLong(reading.micros()).putInt(forcedQuorums);
         for (Part frame : frames)
@@ -57,10 +56,8 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
 
     static Batch decode(ByteBuffer entry) {
         byte format = entry.get();
-        if (format < UNTIMED || format > FORMAT) {
-            throw new IllegalStateException(
-                    "a log entry has format " + format + ", and this release knows only 1 to " + FORMAT);
-        }
+        if (format > FORMAT) throw new LaterFormat("a log entry of format " + format);
+        if (format < UNTIMED) throw new IllegalStateException("a log entry has format " + format);
         RuleVersion rules = rules(format, entry);
         long clockMicros = entry.getLong();
         Stopwatch stopwatch = format == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
@@ -79,8 +76,6 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
 
     private static RuleVersion rules(byte format, ByteBuffer entry) {
         if (format < FORMAT) return format == COUNTED ? RuleVersion.V0_3 : RuleVersion.V0_2;
-        int place = Byte.toUnsignedInt(entry.get());
-        if (place >= VERSIONS.size()) throw new IllegalStateException("a log entry has the rules of a later release");
-        return VERSIONS.get(place);
+        return RuleVersion.numbered(RuleVersion.V0_2.number() + Byte.toUnsignedInt(entry.get()), "a log entry");
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -49,6 +50,7 @@ public final class ShardHost {
     private final Loop loop;
     private final ShardState state;
     private final Clock clock;
+    private final Supplier<RuleVersion> agreed;
     private final Timekeeper timekeeper;
     private final DistributionSummary entryBytes;
     private final Proposals proposals;
@@ -57,12 +59,14 @@ public final class ShardHost {
     private final Reads reads;
     private volatile long lagMicros;
 
-    ShardHost(int number, Loop loop, ShardState state, Clock clock, DistributionSummary entryBytes,
+    ShardHost(int number, Loop loop, ShardState state, Clock clock, Supplier<RuleVersion> agreed,
+            DistributionSummary entryBytes,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
         this.state = state;
         this.clock = clock;
+        this.agreed = agreed;
         this.entryBytes = entryBytes;
         timekeeper = new Timekeeper(() -> loop.random().nextLong());
         proposals = new Proposals(this::propose, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
@@ -96,7 +100,7 @@ public final class ShardHost {
         ShardState.Open open = state.ifOpen();
         if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
         else if (access == Access.READ) reads.offer(frame.calls(), caller);
-        else if (!isWellFormed(frame)) caller.refuse(Refusal.OVERLOADED);
+        else if (!mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
         else
             proposals.offer(frame, access == Access.START, caller);
@@ -155,10 +159,11 @@ public final class ShardHost {
         }));
     }
 
-    private boolean isWellFormed(Frame frame) {
+    /** A gateway may hear of a new cluster version a moment before this node does. */
+    private boolean mayBeLogged(Frame frame, Shard shard) {
         try {
-            FrameCheck.commands(frame.calls());
-            return true;
+            int needed = FrameCheck.commands(frame.calls());
+            return needed <= shard.rulesFor(agreed.get()).number();
         } catch (MalformedException e) {
             LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
             return false;
@@ -167,8 +172,10 @@ public final class ShardHost {
 
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
-        if (now.isEmpty()) return false;
-        byte[] entry = new Batch(RuleVersion.LATEST, now.getAsLong(), timekeeper.read(loop.nanoTime() / 1000),
+        ShardState.Open open = state.ifOpen();
+        if (now.isEmpty() || open == null) return false;
+        byte[] entry = new Batch(open.shard().rulesFor(agreed.get()), now.getAsLong(),
+                timekeeper.read(loop.nanoTime() / 1000),
                 replica.status().forcedQuorums(), frames.stream().map(Batch.Part::of).toList()).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);

@@ -72,7 +72,8 @@ public final class Node {
         loop = loops.first();
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         hosts = new Hosts(environment.directory(), Consensus.start(environment.consensus(), network, loops),
-                environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters), loops,
+                environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
+                maps::ruleVersion, loops,
                 environment.registry());
         routing = new Routing(network, loops, hosts::get, environment.chart());
         background = new BackgroundGateway(gatewayOn(loop), loop);
@@ -95,7 +96,8 @@ public final class Node {
 
     /** A new gateway, which only that loop may use. */
     public Gateway gatewayOn(Loop owner) {
-        return new Gateway(routing.portOn(owner), maps.current().rules(), () -> maps.current().slots());
+        return new Gateway(routing.portOn(owner), maps.current().rules(), () -> maps.current().slots(),
+                maps::ruleVersion);
     }
 
     public BackgroundGateway background() {
@@ -124,7 +126,7 @@ public final class Node {
     public boolean isHealthy() {
         // A leader has a majority, even if a forced quorum has left it no other node to hear from.
         boolean inTouch = cluster.gossip().isInTouch() || hosts.all().stream().anyMatch(ShardHost::leads);
-        return !stopping && inTouch && reconciler.canServe()
+        return !stopping && !maps.unsupported().isDone() && inTouch && reconciler.canServe()
                 && maps.current().member(cluster.self()).state() != Member.State.REMOVED;
     }
 

@@ -101,9 +101,9 @@ public final class Server implements AutoCloseable {
         tuning = config.tuningOrDefault();
         started.push(PidFile.claim(directory));
         boolean isNew = !Files.exists(directory.store(0).getParent());
+        Maps maps = Maps.load(directory);
         Disk.createDirectories(directory.data());
         NativeLibraries.load(directory.data());
-        Maps maps = Maps.load(directory);
         var certificates = Certificates.load(directory, config);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
@@ -129,6 +129,7 @@ public final class Server implements AutoCloseable {
                 new Healer.Host(node.background(), node::leadsFirstShard, clusterTime, registry), routes));
         node.join(census);
         awaitCatchingUp();
+        if (unsupported().isDone()) throw new IOException(unsupported().join());
         // A lone node is for development, where a quick start matters more.
         warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
                 () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
@@ -142,6 +143,11 @@ public final class Server implements AutoCloseable {
         started.push(() -> awaitBalancers(balancers));
         started.push(() -> await(node.resign(), HAND_OVER_MILLIS));
         LOG.info("Node {} of payledger {} listens on {}", config.node(), Node.VERSION, config.httpListen());
+    }
+
+    /** Completes, with a sentence for the operator, if the cluster is at a version that this node must not serve. */
+    public CompletableFuture<String> unsupported() {
+        return node.cluster().maps().unsupported();
     }
 
     /** Hands leadership over, answers the requests that have arrived, and stops. */
@@ -204,7 +210,7 @@ public final class Server implements AutoCloseable {
             boolean behind = node.hosts().all().stream().map(host -> host.replica().status())
                     .anyMatch(status -> !status.caughtUp()
                             && (status.leader() != ReplicaStatus.NO_LEADER || waitedMillis < FIND_LEADER_MILLIS));
-            if (!behind || waitedMillis > CATCH_UP_MILLIS) return;
+            if (!behind || waitedMillis > CATCH_UP_MILLIS || unsupported().isDone()) return;
         }
     }
 

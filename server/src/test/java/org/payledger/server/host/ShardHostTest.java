@@ -27,6 +27,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
 import org.payledger.simulator.Simulation;
@@ -47,7 +48,8 @@ class ShardHostTest {
         state = new ShardState(storage, loop, directory,
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
-        host = new ShardHost(0, loop, state, (_, _) -> OptionalLong.of(1), new SimpleMeterRegistry().summary("entries"),
+        host = new ShardHost(0, loop, state, (_, _) -> OptionalLong.of(1), () -> RuleVersion.LATEST,
+                new SimpleMeterRegistry().summary("entries"),
                 LoneLeader::new);
     }
 

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger cluster}. The cluster carries each change out by itself, so a waiting command may be interrupted. */
-@Command(name = "cluster", description = "Add, drain and replace nodes, and add shards, while the cluster serves.")
+@Command(name = "cluster", description = "Add, drain and replace nodes, add shards, and finalize upgrades.")
 public final class ClusterCommand {
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_LINE = 20;
@@ -78,6 +78,23 @@ public final class ClusterCommand {
         LedgerClient client = cluster.client();
         await(cluster, client, ClusterMap::isSettled);
         say("The cluster is settled.");
+    }
+
+    @Command(name = "finalize", description = {
+            "Switch on the rules and formats of the release that every node now runs.",
+            "After it, no node can go back to the release before."})
+    void finalizeUpgrade(@Mixin ClusterOptions cluster,
+            @Parameters(arity = "0..1", paramLabel = "VERSION", description = "The cluster version to go to. Default: the next, if some node supports it.") @Nullable Integer version) {
+        LedgerClient client = cluster.client();
+        JsonNode status = client.get("/v1/status", "cluster_version", "nodes");
+        int before = status.path("cluster_version").asInt();
+        boolean upgrading = status.path("nodes").valueStream()
+                .anyMatch(node -> node.path("supports").path("newest").asInt(0) > before);
+        int wanted = version != null ? version : upgrading ? before + 1 : before;
+        client.post("/v1/cluster/finalize", Map.of("version", wanted), "members");
+        say(wanted > before
+                ? "The cluster is now at version " + wanted + "."
+                : "The cluster is at version " + before + " already.");
     }
 
     @Command(name = "advance-time", description = {

@@ -41,6 +41,7 @@ public final class NodeCommand implements Callable<Integer> {
             // Whoever starts a cluster on one machine wants it at once.
             Server node = Server.start(directory, child ? WarmUp.NONE : new Rehearsal(directory));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, directory), "stop"));
+            node.unsupported().thenAccept(reason -> new Thread(() -> giveUp(reason), "give-up").start());
         } catch (BindException e) {
             throw new CommandFailure(
                     "cannot listen for clients on " + directory.readConfig().httpListen() + ": " + e.getMessage());
@@ -51,6 +52,11 @@ public final class NodeCommand implements Callable<Integer> {
         System.in.transferTo(OutputStream.nullOutputStream());
         orphaned = true;
         return AS_IF_BY_SIGTERM;
+    }
+
+    private static void giveUp(String reason) {
+        LoggerFactory.getLogger(Server.class).error("This node stops, since {}", reason);
+        System.exit(1);
     }
 
     private void stop(Server node, NodeDirectory directory) {

@@ -28,10 +28,12 @@ public final class StatusCommand implements Callable<Integer> {
 
     private void print(JsonNode status) {
         List<JsonNode> shards = status.path("shards").valueStream().toList();
-        output.table(List.of("node", "url", "zone", "state", "membership", "leads", "payments/s", "store MB"),
+        output.table(
+                List.of("node", "url", "zone", "state", "membership", "release", "supports", "leads", "payments/s",
+                        "store MB"),
                 status.path("nodes").valueStream()
                         .map(node -> List.of(node.path("id"), node.path("url"), node.path("zone"), node.path("state"),
-                                node.path("membership"),
+                                node.path("membership"), node.path("version"), range(node.path("supports")),
                                 shards.stream().filter(shard -> shard.path("leader").equals(node.path("id"))).count(),
                                 node.path("payments_per_second"), node.path("disk_bytes").asLong() >> 20))
                         .toList());
@@ -52,8 +54,17 @@ public final class StatusCommand implements Callable<Integer> {
         output.out().printf("The audit is %.1f s behind. Findings: %d.%n", audit.path("lag_seconds").asDouble(),
                 audit.path("findings").size());
         audit.path("findings").forEach(finding -> output.out().println("Finding: " + finding.asString()));
+        int version = status.path("cluster_version").asInt();
+        boolean upgraded = status.path("nodes").valueStream()
+                .allMatch(node -> node.path("supports").path("newest").asInt(0) > version);
+        output.out().println("The cluster is at version " + version + "."
+                + (upgraded ? " Every node supports the next, so `payledger cluster finalize` can switch it on." : ""));
         if (!status.path("settled").asBoolean()) output.out().println("The cluster is changing shape.");
         status.path("problems").forEach(problem -> output.out().println("Problem: " + problem.asString()));
+    }
+
+    private static Object range(JsonNode versions) {
+        return versions.isObject() ? versions.path("oldest") + "-" + versions.path("newest") : versions;
     }
 
     private static String nodes(JsonNode list) {

@@ -1,0 +1,24 @@
+package org.payledger.server.cluster;
+
+import org.payledger.ledger.shard.RuleVersion;
+
+/** The cluster versions that a release can serve, from the oldest to the newest. */
+public record ClusterVersions(int oldest, int newest) {
+    public static final ClusterVersions THIS_RELEASE = new ClusterVersions(RuleVersion.OLDEST_SERVED.number(),
+            RuleVersion.LATEST.number());
+
+    public boolean includes(int version) {
+        return oldest <= version && version <= newest;
+    }
+
+    /** Tells an operator why a node with this range cannot serve a cluster. */
+    String refusalOf(int version) {
+        return "the cluster is at version " + version + ", and this release supports " + this + ": run "
+                + (version > newest ? "a later release" : "an earlier release, and finalize it") + " on this node";
+    }
+
+    @Override
+    public String toString() {
+        return oldest == newest ? "only version " + oldest : "versions " + oldest + " to " + newest;
+    }
+}

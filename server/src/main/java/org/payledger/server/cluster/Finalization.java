@@ -1,0 +1,41 @@
+package org.payledger.server.cluster;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The last step of an upgrade, which raises the cluster's version once every node can serve it. */
+final class Finalization {
+    private static final int NODES_NAMED = 10;
+
+    private Finalization() {}
+
+    /**
+     * The map at a version. Naming the version keeps a request that comes twice, or late, from ending a later upgrade.
+     *
+     * @param reports of the nodes that answered a moment ago; a node that was added since has none
+     * @throws IllegalArgumentException with a message for the operator, if the cluster is not ready
+     */
+    static ClusterMap to(int version, ClusterMap map, List<NodeReport> reports) {
+        if (version <= map.clusterVersion()) return map;
+        if (version > map.clusterVersion() + 1) {
+            throw new IllegalArgumentException(
+                    "the cluster is at version " + map.clusterVersion() + ", and rises by one version at a time");
+        }
+        Map<Integer, ClusterVersions> supported = reports.stream()
+                .collect(toMap(NodeReport::node, NodeReport::supports));
+        List<String> obstacles = new ArrayList<>();
+        for (Member member : map.present()) {
+            ClusterVersions range = supported.get(member.id());
+            if (range == null) obstacles.add("node " + member.id() + " does not answer");
+            else if (!range.includes(version)) obstacles.add("node " + member.id() + " supports " + range);
+        }
+        if (obstacles.isEmpty()) return map.atClusterVersion(version);
+        int unnamed = obstacles.size() - NODES_NAMED;
+        throw new IllegalArgumentException("every node must run a release that supports version " + version + ", but "
+                + String.join(", ", obstacles.stream().limit(NODES_NAMED).toList())
+                + (unnamed > 0 ? ", and " + unnamed + " more are not ready" : ""));
+    }
+}
