@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
@@ -27,7 +28,6 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.shard.RuleVersion;
 
 /**
  * The ledger's operations. A future fails with {@link Unavailable} when the outcome is unknown, and with
@@ -35,6 +35,9 @@ import org.payledger.ledger.shard.RuleVersion;
  * {@code limit} is at least 1, and a page that is not the last may be short.
  */
 public final class Gateway {
+    /** Stands for this release's own cluster version, at which no request has to be looked at. */
+    public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
+
     private static final int REGISTERS_SHARD = 0;
 
     final LedgerRules rules;
@@ -43,7 +46,7 @@ public final class Gateway {
     final Errands errands;
     final Notices notices;
 
-    private final Supplier<RuleVersion> agreed;
+    private final IntSupplier switchedOn;
     private final Ids ids;
     private final LostIds lostIds;
     private final BalanceReads reads;
@@ -54,15 +57,15 @@ public final class Gateway {
 
     /** A gateway of a cluster that is at this release's version. */
     public Gateway(ShardPort port, LedgerRules rules, Supplier<SlotMap> map) {
-        this(port, rules, map, () -> RuleVersion.LATEST);
+        this(port, rules, map, () -> ALL_SWITCHED_ON);
     }
 
     /**
      * @param map may be out of date, at a cost in speed
-     * @param agreed the cluster's version, as far as this node has heard
+     * @param switchedOn the cluster's version as far as this node has heard, or {@link #ALL_SWITCHED_ON}
      */
-    public Gateway(ShardPort port, LedgerRules rules, Supplier<SlotMap> map, Supplier<RuleVersion> agreed) {
-        this.agreed = agreed;
+    public Gateway(ShardPort port, LedgerRules rules, Supplier<SlotMap> map, IntSupplier switchedOn) {
+        this.switchedOn = switchedOn;
         this.rules = rules;
         ids = new Ids(rules);
         calls = new Calls(port, map);
@@ -87,9 +90,9 @@ public final class Gateway {
      * since another node may have heard of the switch first, and taken the same request.
      */
     public <T> void requireSwitchedOn(Class<T> type, T request) {
-        RuleVersion version = agreed.get();
-        int needed = version == RuleVersion.LATEST ? 0 : Codec.of(type).versionOf(request);
-        if (needed > version.number()) {
+        int version = switchedOn.getAsInt();
+        int needed = version == ALL_SWITCHED_ON ? 0 : Codec.of(type).versionOf(request);
+        if (needed > version) {
             throw new Unavailable("the request uses a feature of cluster version " + needed
                     + ", which is off until an operator runs `payledger cluster finalize`", false);
         }

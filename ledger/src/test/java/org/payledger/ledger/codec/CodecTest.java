@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -55,6 +56,9 @@ final class CodecTest {
             ParkedNotices.Queue.class,
             Header.Stored.class, Ageing.Stored.class, SlotMap.class, Move.class);
     private static final List<Class<?>> SENT = List.of(Command.class, Query.class, Reply.class);
+
+    private static final String CHECKS = " checks ";
+    private static final String IGNORABLE = " may be ignored";
 
     private record Sample(long number, @Fixed long hash, int small, boolean flag, String text, Exact exact,
             List<String> list, @Nullable Long optional, AccountKind kind, Order order) {}
@@ -131,10 +135,27 @@ final class CodecTest {
     /** If this fails, data that an earlier release stored will not open: keep reading the old form, under its version. */
     @Test
     void formatsAreTheReleasedOnes() throws IOException {
-        Set<String> lines = new TreeSet<>();
-        Stream.concat(STORED.stream(), SENT.stream()).forEach(type -> describe(type, lines));
+        List<String> lines = formats().stream().filter(line -> !line.contains(CHECKS)).toList();
         Files.write(Path.of("target/formats.txt"), lines);
         assertThat(lines).containsAll(Files.readAllLines(Path.of("src/test/resources/formats.txt")));
+    }
+
+    /**
+     * A constructor's checks run whenever an old entry or row is decoded, or made again. A tighter one would stop every
+     * replica that meets an old value, and a looser one would stop the release before. So put a new rule in the API, or
+     * behind {@code Header.follows}. Copy target/checks.txt only if released records accept exactly what they did.
+     */
+    @Test
+    void constructorsAcceptWhatTheyAlwaysDid() throws IOException {
+        List<String> lines = formats().stream().filter(line -> line.contains(CHECKS)).toList();
+        Files.write(Path.of("target/checks.txt"), lines);
+        assertThat(lines).isEqualTo(Files.readAllLines(Path.of("src/test/resources/checks.txt")));
+    }
+
+    /** Replicas of two releases would otherwise store different rows, or bind a key to different fingerprints. */
+    @Test
+    void nothingThatIsLoggedOrStoredIsIgnorable() {
+        assertThat(formats()).noneMatch(line -> line.contains(IGNORABLE));
     }
 
     /** Keys are bound to these bytes, and accounts placed by these hashes, for as long as the ledger lasts. */
@@ -158,6 +179,12 @@ final class CodecTest {
         }
     }
 
+    private static Set<String> formats() {
+        Set<String> lines = new TreeSet<>();
+        Stream.concat(STORED.stream(), SENT.stream()).forEach(type -> describe(type, lines));
+        return lines;
+    }
+
     private static String describe(Type type, Set<String> lines) {
         if (type instanceof ParameterizedType list)
             return "[" + describe(list.getActualTypeArguments()[0], lines) + "]";
@@ -173,10 +200,18 @@ final class CodecTest {
                 lines.add(name + " " + member.getAnnotation(Tag.class).value() + " = " + describe(member, lines));
             }
         } else if (raw.isRecord()) {
+            ConstructorChecks.of(raw).ifPresent(digest -> lines.add(name + CHECKS + digest));
+            int place = 0;
+            for (RecordComponent part : raw.getRecordComponents()) {
+                Since since = part.getAnnotation(Since.class);
+                if (since == null) continue;
+                lines.add(name + " addition " + place++ + " = " + describe(part.getGenericType(), lines) + " "
+                        + part.getName() + " since " + since.value() + (since.ignorable() ? IGNORABLE : ""));
+            }
             Stream.of(raw.getRecordComponents()).filter(part -> part.isAnnotationPresent(Added.class))
                     .forEach(part -> lines.add(name + " + " + part.getName()));
             lines.add(name + Stream.of(raw.getRecordComponents())
-                    .filter(part -> !part.isAnnotationPresent(Added.class))
+                    .filter(part -> !part.isAnnotationPresent(Added.class) && !part.isAnnotationPresent(Since.class))
                     .map(part -> (part.isAnnotationPresent(Fixed.class) ? "fixed " : "")
                             + describe(part.getGenericType(), lines)
                             + (part.getAnnotatedType().isAnnotationPresent(Nullable.class) ? "? " : " ")

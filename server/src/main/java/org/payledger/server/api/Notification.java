@@ -43,6 +43,7 @@ public record Notification(String payment, boolean byKey, Notice notice) {
 
     /** @param wanted whether the sender still waits */
     CompletableFuture<Delivery> deliver(Gateway gateway, BooleanSupplier wanted) {
+        gateway.requireSwitchedOn(Notice.class, notice);
         if (byKey) return gateway.notifyByKey(payment, notice, wanted);
         TransactionId id = gateway.ids().parse(Ids.PAYMENT, payment);
         return id == null ? gateway.notifyUnknown(payment, notice) : gateway.notify(id, notice, wanted);

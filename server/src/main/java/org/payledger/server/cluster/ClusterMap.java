@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.Member.State;
+import org.payledger.server.host.ClusterVersions;
 
 /**
  * What every node knows of the cluster. Of two maps, the higher version is the later. Methods that change the map
@@ -30,7 +30,7 @@ import org.payledger.server.cluster.Member.State;
 public record ClusterMap(int format, String cluster, long version, int replicas, LedgerRules rules, SlotMap genesis,
         SlotMap slots, @Nullable SlotMove moving, List<Member> members, List<Placement> placements) {
     /** The format of a new cluster's map, and the latest that this release reads. */
-    public static final int FORMAT = formatAt(RuleVersion.LATEST.number());
+    public static final int FORMAT = formatAt(ClusterVersions.THIS_RELEASE.newest());
     static final int FIRST_FORMAT = 1;
     public static final int MAX_SHARDS = 4096;
     static final Codec<ClusterMap> CODEC = Codec.of(ClusterMap.class);
@@ -62,11 +62,11 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     /** The version that the nodes have agreed on, whose rules and formats are switched on. */
     public int clusterVersion() {
-        return Math.max(format, RuleVersion.V0_4.number());
+        return Math.max(format, ClusterVersions.FIRST);
     }
 
     private static int formatAt(int clusterVersion) {
-        return clusterVersion > RuleVersion.V0_4.number() ? clusterVersion : FIRST_FORMAT;
+        return clusterVersion > ClusterVersions.FIRST ? clusterVersion : FIRST_FORMAT;
     }
 
     ClusterMap atClusterVersion(int next) {

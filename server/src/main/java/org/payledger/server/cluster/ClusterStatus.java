@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.server.audit.Finding;
+import org.payledger.server.host.ClusterVersions;
 
 /**
  * The body of {@code GET /v1/status}: the map, joined with what the nodes report.

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.payledger.server.host.ClusterVersions;
 
 /** The last step of an upgrade, which raises the cluster's version once every node can serve it. */
 final class Finalization {

@@ -67,7 +67,7 @@ public final class Gossip {
     /** Starts to ping and to answer. */
     public void start(Supplier<List<Integer>> fitToLead, Census census) {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
-                .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.ruleVersion().number(),
+                .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.clusterVersion(),
                         fitToLead.get(), warmth.isWarm()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {

@@ -5,10 +5,11 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import org.payledger.storage.files.SealedFile;
@@ -24,11 +25,11 @@ public final class Maps {
     private final AtomicReference<ClusterMap> current;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> unsupported = new CompletableFuture<>();
-    private volatile RuleVersion ruleVersion = RuleVersion.OLDEST_SERVED;
+    private final AtomicInteger clusterVersion;
 
     public Maps(ClusterMap first) {
         current = new AtomicReference<>(first);
-        raiseRules(first);
+        clusterVersion = new AtomicInteger(first.clusterVersion());
     }
 
     /** Starts from the map that the node last saved, or else from the one in its configuration. It changes no file. */
@@ -63,9 +64,9 @@ public final class Maps {
         return current.get();
     }
 
-    /** The rules of the highest cluster version that this node has seen. */
-    public RuleVersion ruleVersion() {
-        return ruleVersion;
+    /** The highest that this node has seen, since a forced quorum can bring back a map from before the last upgrade. */
+    public int clusterVersion() {
+        return clusterVersion.get();
     }
 
     /** Completes, with a sentence for the operator, if this release turns out to be unable to serve the cluster. */
@@ -74,9 +75,9 @@ public final class Maps {
     }
 
     /** Notes the version in a peer's map, which this release may be too old to read. */
-    void heardOf(int clusterVersion) {
-        if (clusterVersion > ClusterVersions.THIS_RELEASE.newest())
-            unsupported.complete(ClusterVersions.THIS_RELEASE.refusalOf(clusterVersion));
+    void heardOf(int version) {
+        if (version > ClusterVersions.THIS_RELEASE.newest())
+            unsupported.complete(ClusterVersions.THIS_RELEASE.refusalOf(version));
     }
 
     /** The listener runs on any thread after each change, and must not block. */
@@ -88,14 +89,8 @@ public final class Maps {
     void offer(ClusterMap map) {
         for (var old = current(); map.cluster().equals(old.cluster())
                 && map.version() > old.version(); old = current()) {
-            raiseRules(map);
+            clusterVersion.accumulateAndGet(map.clusterVersion(), Math::max);
             if (current.compareAndSet(old, map)) listeners.forEach(Runnable::run);
         }
-    }
-
-    /** A forced quorum can bring back a map from before an upgrade was finalized, but never its rules. */
-    private synchronized void raiseRules(ClusterMap map) {
-        if (map.clusterVersion() > ruleVersion.number())
-            ruleVersion = RuleVersion.numbered(map.clusterVersion(), "a cluster map");
     }
 }

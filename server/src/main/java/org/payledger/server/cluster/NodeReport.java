@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.host.ClusterVersions;
 
 /**
  * What a node says of itself. The traffic is what it took from clients in the last few seconds.

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
@@ -30,15 +30,15 @@ public final class Hosts {
     private final Consensus consensus;
     private final Storage storage;
     private final ShardHost.Clock clock;
-    private final Supplier<RuleVersion> agreed;
+    private final IntSupplier clusterVersion;
     private final Loops loops;
     private final MeterRegistry registry;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
-            Supplier<RuleVersion> agreed, Loops loops, MeterRegistry registry) {
-        this.agreed = agreed;
+            IntSupplier clusterVersion, Loops loops, MeterRegistry registry) {
+        this.clusterVersion = clusterVersion;
         this.loops = loops;
         this.directory = directory;
         this.consensus = consensus;
@@ -66,7 +66,7 @@ public final class Hosts {
                 store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
-        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, agreed, entries,
+        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries,
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
@@ -50,7 +50,7 @@ public final class ShardHost {
     private final Loop loop;
     private final ShardState state;
     private final Clock clock;
-    private final Supplier<RuleVersion> agreed;
+    private final IntSupplier clusterVersion;
     private final Timekeeper timekeeper;
     private final DistributionSummary entryBytes;
     private final Proposals proposals;
@@ -59,14 +59,14 @@ public final class ShardHost {
     private final Reads reads;
     private volatile long lagMicros;
 
-    ShardHost(int number, Loop loop, ShardState state, Clock clock, Supplier<RuleVersion> agreed,
+    ShardHost(int number, Loop loop, ShardState state, Clock clock, IntSupplier clusterVersion,
             DistributionSummary entryBytes,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
         this.state = state;
         this.clock = clock;
-        this.agreed = agreed;
+        this.clusterVersion = clusterVersion;
         this.entryBytes = entryBytes;
         timekeeper = new Timekeeper(() -> loop.random().nextLong());
         proposals = new Proposals(this::propose, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
@@ -163,18 +163,22 @@ public final class ShardHost {
     private boolean mayBeLogged(Frame frame, Shard shard) {
         try {
             int needed = FrameCheck.commands(frame.calls());
-            return needed <= shard.rulesFor(agreed.get()).number();
+            return needed <= rulesFor(shard).number();
         } catch (MalformedException e) {
             LOG.error("Dropped a malformed frame for shard {}: {}", number, e.getMessage());
             return false;
         }
     }
 
+    private RuleVersion rulesFor(Shard shard) {
+        return shard.rulesFor(RuleVersion.numbered(clusterVersion.getAsInt(), "a cluster map"));
+    }
+
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         ShardState.Open open = state.ifOpen();
         if (now.isEmpty() || open == null) return false;
-        byte[] entry = new Batch(open.shard().rulesFor(agreed.get()), now.getAsLong(),
+        byte[] entry = new Batch(rulesFor(open.shard()), now.getAsLong(),
                 timekeeper.read(loop.nanoTime() / 1000),
                 replica.status().forcedQuorums(), frames.stream().map(Batch.Part::of).toList()).encode();
         entryBytes.record(entry.length);

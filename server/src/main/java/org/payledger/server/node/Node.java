@@ -27,6 +27,7 @@ import org.payledger.server.cluster.NodeReconciler;
 import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.cluster.SlotSpreader;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.routing.BackgroundGateway;
@@ -73,7 +74,7 @@ public final class Node {
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         hosts = new Hosts(environment.directory(), Consensus.start(environment.consensus(), network, loops),
                 environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                maps::ruleVersion, loops,
+                maps::clusterVersion, loops,
                 environment.registry());
         routing = new Routing(network, loops, hosts::get, environment.chart());
         background = new BackgroundGateway(gatewayOn(loop), loop);
@@ -97,7 +98,7 @@ public final class Node {
     /** A new gateway, which only that loop may use. */
     public Gateway gatewayOn(Loop owner) {
         return new Gateway(routing.portOn(owner), maps.current().rules(), () -> maps.current().slots(),
-                maps::ruleVersion);
+                this::switchedOn);
     }
 
     public BackgroundGateway background() {
@@ -162,6 +163,11 @@ public final class Node {
 
     private CompletableFuture<Void> onLoop(Supplier<CompletableFuture<Void>> step) {
         return Chore.DONE.thenComposeAsync(_ -> step.get(), loop);
+    }
+
+    private int switchedOn() {
+        int agreed = maps.clusterVersion();
+        return agreed == ClusterVersions.THIS_RELEASE.newest() ? Gateway.ALL_SWITCHED_ON : agreed;
     }
 
     private List<Integer> fitToLead() {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.payledger.client.LedgerException;
+import org.payledger.ledger.codec.LaterFormat;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
 import picocli.CommandLine;
@@ -46,6 +47,7 @@ public final class CommandFailure extends RuntimeException {
             case LedgerException e -> new CommandFailure(e.problem().toString(), e.retryable() ? UNKNOWN : 1);
             case DamagedStore e -> new CommandFailure(String.valueOf(e.getMessage()));
             case UnknownFormat e -> new CommandFailure(String.valueOf(e.getMessage()));
+            case LaterFormat e -> new CommandFailure(String.valueOf(e.getMessage()));
             case NoSuchFileException e -> new CommandFailure("no such file: " + e.getFile());
             case AccessDeniedException e -> new CommandFailure("permission denied: " + e.getFile());
             case IOException e -> new CommandFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));

@@ -1,9 +1,11 @@
-package org.payledger.server.cluster;
+package org.payledger.server.host;
 
 import org.payledger.ledger.shard.RuleVersion;
 
 /** The cluster versions that a release can serve, from the oldest to the newest. */
 public record ClusterVersions(int oldest, int newest) {
+    /** The first version that a cluster could agree on. Clusters of earlier releases go straight to it. */
+    public static final int FIRST = RuleVersion.V0_4.number();
     public static final ClusterVersions THIS_RELEASE = new ClusterVersions(RuleVersion.OLDEST_SERVED.number(),
             RuleVersion.LATEST.number());
 
@@ -12,7 +14,7 @@ public record ClusterVersions(int oldest, int newest) {
     }
 
     /** Tells an operator why a node with this range cannot serve a cluster. */
-    String refusalOf(int version) {
+    public String refusalOf(int version) {
         return "the cluster is at version " + version + ", and this release supports " + this + ": run "
                 + (version > newest ? "a later release" : "an earlier release, and finalize it") + " on this node";
     }

@@ -1,0 +1,45 @@
+package org.payledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.host.ClusterVersions;
+
+/** What is refused. Success takes a later release, which tools' {@code UpgradeTest} builds. */
+class FinalizationTest {
+    private static final ClusterMap MAP = Clusters.founded(3, 3, 2, 3);
+    private static final int NOW = MAP.clusterVersion();
+    private static final List<NodeReport> UPGRADED = List.of(report(0, NOW + 1), report(1, NOW + 1),
+            report(2, NOW + 1));
+
+    @Test
+    void namesEachNodeThatIsNotReady() {
+        assertThatThrownBy(() -> Finalization.to(NOW + 1, MAP, List.of(report(0, NOW + 1), report(1, NOW))))
+                .hasMessageEndingWith("but node 1 supports only version " + NOW + ", node 2 does not answer");
+    }
+
+    @Test
+    void waitsForANodeThatWasAddedAfterTheOthersAnswered() {
+        assertThatThrownBy(() -> Finalization.to(NOW + 1, Clusters.joined(MAP, "", null), UPGRADED))
+                .hasMessageEndingWith("but node 3 does not answer");
+    }
+
+    @Test
+    void skipsNoVersion() {
+        assertThatThrownBy(() -> Finalization.to(NOW + 2, MAP, UPGRADED)).hasMessageContaining("one version at a time");
+    }
+
+    @Test
+    void aLateRequestDoesNotEndTheNextUpgrade() {
+        assertThat(Finalization.to(NOW, MAP, UPGRADED)).isEqualTo(MAP);
+        assertThat(Finalization.to(NOW - 1, MAP, List.of())).isEqualTo(MAP);
+    }
+
+    private static NodeReport report(int node, int newest) {
+        return new NodeReport(node, "", new ClusterVersions(NOW, newest), true, 0, 0, 0, 0, List.of(),
+                new AuditStatus(0, List.of()), List.of());
+    }
+}

@@ -1,0 +1,75 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
+
+/**
+ * An imaginary next release, made by editing a few of this one's sources as docs/upgrading.md tells a developer to. A
+ * transfer gains a {@code reference}, a new rule refuses transfers of {@link #UNLUCKY}, and reports gain a hint.
+ */
+final class NextRelease {
+    static final long UNLUCKY = 13;
+
+    private static final String SINCE = "@org.payledger.ledger.codec.Since";
+    private static final String TEXT = " @org.jspecify.annotations.Nullable String ";
+
+    private final Path directory;
+    private final List<String> sources = new ArrayList<>();
+
+    private NextRelease(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Compiles the release that brings a cluster version, and returns its class path. */
+    static String build(Path directory, int version) throws IOException {
+        var release = new NextRelease(Files.createDirectories(directory));
+        String reference = ", " + SINCE + "(" + version + ")" + TEXT + "reference)";
+        release.edit("ledger", "shard/RuleVersion", "(V0_2, [^;]*);", "$1, NEXT;");
+        release.edit("ledger", "model/Order", "(record Transfer\\([^)]*)\\)([^{]*\\{)", "$1" + reference + "$2"
+                + "public Transfer(String f, String t, long a, String c, Metadata m) { this(f, t, a, c, m, null); }");
+        release.edit("ledger", "model/Cause", "(record Transfer\\([^)]*)\\)([^{]*\\{)",
+                "$1" + reference + "$2 public Transfer(Metadata m) { this(m, null); }");
+        release.edit("ledger", "shard/Orders", "case Order.Transfer order ->(.*?Cause.Transfer\\(order.metadata\\(\\))",
+                "case Order.Transfer order -> header.follows(RuleVersion.NEXT) && order.amount() == " + UNLUCKY
+                        + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.reference()");
+        release.edit("server", "api/Orders", "(only\\(\"from\", \"to\")(.*?new Order.Transfer\\(.*?)\\);",
+                "$1, \"reference\"$2, body.has(\"reference\") ? body.string(\"reference\") : null);");
+        release.edit("server", "api/Documents", "(void transfer\\(.*?writeStartObject\\(\\);)",
+                "$1 if (recorded.cause() instanceof Cause.Transfer(_, String reference) && reference != null)"
+                        + " json.writeStringProperty(\"reference\", reference);");
+        release.edit("server", "cluster/NodeReport", "(record Replica\\([^)]*)\\) \\{",
+                "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"
+                        + "public Replica(int s, Phase p, long a, long d, String t) { this(s, p, a, d, t, \"new\"); }");
+        return release.compile();
+    }
+
+    private void edit(String module, String name, String pattern, String replacement) throws IOException {
+        Path source = Path.of("..", module, "src/main/java/org/payledger", module, name + ".java");
+        Matcher found = Pattern.compile(pattern, Pattern.DOTALL).matcher(Files.readString(source));
+        assertThat(found.find()).as("%s has %s", source, pattern).isTrue();
+        Path edited = Files.createDirectories(directory.resolve("src").resolve(name)).resolve(source.getFileName());
+        sources.add(Files.writeString(edited, found.replaceFirst(replacement)).toString());
+    }
+
+    private String compile() {
+        String released = System.getProperty("java.class.path");
+        var arguments = new ArrayList<>(
+                List.of("-proc:none", "-parameters", "-cp", released, "-d", directory.toString()));
+        arguments.addAll(sources);
+        var errors = new ByteArrayOutputStream();
+        int status = ToolProvider.getSystemJavaCompiler().run(null, errors, errors, arguments.toArray(String[]::new));
+        assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
+        return directory + File.pathSeparator + released;
+    }
+}
