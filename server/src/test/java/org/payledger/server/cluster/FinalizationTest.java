@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.payledger.server.audit.AuditStatus;
 import org.payledger.server.host.ClusterVersions;
 
-/** What is refused. Success takes a later release, which tools' {@code UpgradeTest} builds. */
+/** What is refused. Success takes a later release, which tools' {@code RollingUpgradeTest} builds. */
 class FinalizationTest {
     private static final ClusterMap MAP = Clusters.founded(3, 3, 2, 3);
     private static final int NOW = MAP.clusterVersion();

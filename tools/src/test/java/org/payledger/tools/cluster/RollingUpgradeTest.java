@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Real nodes go from this release to the {@link NextRelease}. */
 @Timeout(300)
-class UpgradeTest {
+class RollingUpgradeTest {
     private static final int NEXT = RuleVersion.LATEST.number() + 1;
     private static final int CUSTOMERS = 8;
     private static final long FUNDS = 1_000_000_000;
@@ -197,7 +197,8 @@ class UpgradeTest {
     }
 
     private static LedgerClient clientOf(TestCluster cluster, int node) {
-        return LedgerClient.builder(List.of(cluster.nodes().urls().get(node)), cluster.nodes().apiKey()).build();
+        return LedgerClient.builder(List.of(cluster.nodes().urls().get(node)), cluster.nodes().apiKey())
+                .timeout(Duration.ofMinutes(1)).build();
     }
 
     private static void restart(TestCluster cluster, int node, boolean next) throws IOException, InterruptedException {
@@ -208,12 +209,12 @@ class UpgradeTest {
     /** Waits as an operator would, and for every node to read the reports of both releases. */
     private static void start(TestCluster cluster, int node, boolean next) throws IOException, InterruptedException {
         cluster.nodes().start(node, next ? Map.of("CLASSPATH", nextClassPath) : Map.of());
-        cluster.nodes().awaitReady();
-        for (int asked = 0; asked < 3; asked++) {
+        for (int step = 1; step <= 3; step++) {
             JsonNode status;
             do {
                 Thread.sleep(20);
-                status = clientOf(cluster, asked).get("/v1/status");
+                assertThat(cluster.nodes().process(node).isAlive()).isTrue();
+                status = clientOf(cluster, (node + step) % 3).get("/v1/status");
             } while (!status.path("problems").isEmpty() || !status.path("nodes").valueStream()
                     .allMatch(each -> each.path("state").asString().equals("up")));
             assertThat(status.path("nodes").path(node).path("supports").path("newest").asInt())
