@@ -93,17 +93,17 @@ public final class LedgerClient {
 
     /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account) {
-        return createAccount(account, () -> {});
+        return create(account, Shape.ACCOUNT, () -> {});
     }
 
     /**
-     * Creates an account, and tells a caller that counts new accounts when {@code replayed} may be this client's doing.
+     * As {@link #createAccount}, for opening many: only the id comes back, and a caller that counts new accounts is told
+     * when {@code replayed} may be this client's doing.
      *
      * @param whenResent runs before the outcome is known, if the request was sent more than once
      */
-    public CompletableFuture<Outcome<Account>> createAccount(NewAccount account, Runnable whenResent) {
-        return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), timeout,
-                Shape.ACCOUNT, whenResent);
+    public CompletableFuture<Outcome<String>> createAccountForId(NewAccount account, Runnable whenResent) {
+        return create(account, Shape.ID, whenResent);
     }
 
     public CompletableFuture<Outcome<Payment>> pay(String key, NewPayment payment) {
@@ -306,6 +306,11 @@ public final class LedgerClient {
     private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Shape<T> shape) {
         return dispatcher.write(new Write(path.text(), requireNonNull(key, "key"), body), Targets.key(key), timeout,
                 shape, () -> {});
+    }
+
+    private <T> CompletableFuture<Outcome<T>> create(NewAccount account, Shape<T> shape, Runnable whenResent) {
+        return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), timeout, shape,
+                whenResent);
     }
 
     private Question<Account> askAccount(String id, @Nullable Instant asOf) {

@@ -28,6 +28,8 @@ final class Streams {
     private static final int LOAD_FOR_NODE = 512;
     /** One thread of a node reads a stream, so at this rate a node gets another. */
     private static final int RATE_FOR_THREAD = 40_000;
+    private static final int TICKS_IN_RATE = 16;
+    private static final double DEMAND_KEPT_IN_TICK = 0.995;
     private static final int SILENCES_TO_OPEN = 4;
     private static final long FIRST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long LONGEST_REST_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -60,6 +62,8 @@ final class Streams {
     private long tickNanos = System.nanoTime();
     private long calledNanos;
     private long callsSeen;
+    /** Calls a second, smoothed so that one burst opens no streams. */
+    private double rate;
     /** The streams that the calls have earned. It rises at once, and falls over some seconds. */
     private double demand;
 
@@ -151,7 +155,7 @@ final class Streams {
     private synchronized boolean measure(List<Stream> streams) {
         long nowNanos = System.nanoTime();
         long made = calls.sum() - callsSeen;
-        double rate = made * 1e9 / Math.max(TICK.toNanos(), nowNanos - tickNanos);
+        rate += (made * 1e9 / Math.max(TICK.toNanos(), nowNanos - tickNanos) - rate) / TICKS_IN_RATE;
         callsSeen += made;
         tickNanos = nowNanos;
         int load = 0;
@@ -164,7 +168,7 @@ final class Streams {
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
                 nodes * Math.floor(rate / nodes / RATE_FOR_THREAD));
-        demand = nowNanos - calledNanos > IDLE_NANOS ? 0 : Math.max(Math.max(FEWEST, earned), 0.998 * demand);
+        demand = nowNanos - calledNanos > IDLE_NANOS ? 0 : Math.max(Math.max(FEWEST, earned), DEMAND_KEPT_IN_TICK * demand);
         return demand > 0;
     }
 

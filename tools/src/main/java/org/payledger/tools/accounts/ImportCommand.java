@@ -1,5 +1,8 @@
 package org.payledger.tools.accounts;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +22,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
-import org.payledger.client.model.Account;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.Problem;
 import org.payledger.tools.cli.ClusterOptions;
@@ -36,8 +38,13 @@ import picocli.CommandLine.Parameters;
 @Command(name = "import", description = {"Create the accounts in a CSV file. Running it again finishes what is left.",
         "Columns: id, kind, currency, and optionally opening_balance and credit_limit."})
 final class ImportCommand implements Callable<Integer> {
-    private static final int IN_FLIGHT = 20_000;
+    private static final int IN_FLIGHT_FOR_NODE = 8_000;
+    /** Fewer than a client takes. */
+    private static final int MOST_IN_FLIGHT = 96_000;
+    private static final int ROWS_IN_TASK = 500;
     private static final int LOOK_UPS = 32;
+
+    private record Row(NewAccount account, long line) {}
 
     private record Summary(long accounts, long created, long existing, long refused, long unfinished) {}
 
@@ -86,44 +93,55 @@ final class ImportCommand implements Callable<Integer> {
 
     private void send(LedgerClient client, long total) throws IOException, InterruptedException {
         Instant start = client.snapshot().asOf();
-        var room = new Semaphore(IN_FLIGHT);
+        int inFlight = Math.clamp((long) IN_FLIGHT_FOR_NODE * cluster.urls().size(), 3 * IN_FLIGHT_FOR_NODE, MOST_IN_FLIGHT);
+        var room = new Semaphore(inFlight);
         try (var accounts = new AccountFile(file, majorUnits);
                 var progress = new Progress(output.err(), String.format(Locale.ROOT, "of %,d accounts", total));
-                ExecutorService lookUps = Executors.newFixedThreadPool(LOOK_UPS)) {
-            while (stop.get() == null && accounts.next()) {
-                NewAccount account = accounts.account();
-                long line = accounts.line();
-                var resent = new AtomicBoolean();
-                room.acquire();
-                client.createAccount(account, () -> resent.set(true)).thenCompose(outcome -> {
-                    if (!(outcome instanceof Outcome.Applied<Account> applied && applied.replayed() && resent.get()))
-                        return CompletableFuture.completedFuture(outcome);
-                    return CompletableFuture.supplyAsync(() -> replayedOnlyIfOlder(client, applied, start), lookUps);
-                }).thenAccept(outcome -> count(outcome, line, progress)).whenComplete((_, failure) -> {
-                    if (failure != null) stop.compareAndSet(null, stopped(failure.getMessage()));
-                    room.release();
-                });
+                ExecutorService lookUps = Executors.newFixedThreadPool(LOOK_UPS);
+                ExecutorService senders = Executors.newWorkStealingPool()) {
+            // Making a call takes longer than reading its row, so this thread only reads.
+            for (boolean more = true; more && stop.get() == null;) {
+                List<Row> rows = new ArrayList<>();
+                while (rows.size() < ROWS_IN_TASK && (more = accounts.next())) {
+                    rows.add(new Row(accounts.account(), accounts.line()));
+                }
+                room.acquire(rows.size());
+                senders.execute(() -> rows.forEach(row -> open(client, row.account(), start, lookUps)
+                        .thenAccept(outcome -> count(outcome, row.line(), progress)).whenComplete((_, failure) -> {
+                            if (failure != null) stop.compareAndSet(null, stopped(failure.getMessage()));
+                            room.release();
+                        })));
             }
-            room.acquire(IN_FLIGHT);
+            room.acquire(inFlight);
         }
     }
 
-    /** A resend may replay this import's own first attempt. The ledger as of the start tells whether it does. */
-    private Outcome<Account> replayedOnlyIfOlder(LedgerClient client, Outcome.Applied<Account> applied, Instant start) {
-        if (stop.get() != null) throw new CancellationException();
-        return new Outcome.Applied<>(applied.value(), client.account(applied.value().id(), start).isPresent());
+    private CompletableFuture<Outcome<String>> open(LedgerClient client, NewAccount account, Instant start,
+            Executor lookUps) {
+        var resent = new AtomicBoolean();
+        return client.createAccountForId(account, () -> resent.set(true)).thenCompose(outcome -> {
+            if (!(outcome instanceof Outcome.Applied<String> applied && applied.replayed() && resent.get()))
+                return CompletableFuture.completedFuture(outcome);
+            return CompletableFuture.supplyAsync(() -> replayedOnlyIfOlder(client, applied, start), lookUps);
+        });
     }
 
-    private void count(Outcome<Account> outcome, long line, Progress progress) {
+    /** A resend may replay this import's own first attempt. The ledger as of the start tells whether it does. */
+    private Outcome<String> replayedOnlyIfOlder(LedgerClient client, Outcome.Applied<String> applied, Instant start) {
+        if (stop.get() != null) throw new CancellationException();
+        return new Outcome.Applied<>(applied.value(), client.account(applied.value(), start).isPresent());
+    }
+
+    private void count(Outcome<String> outcome, long line, Progress progress) {
         switch (outcome) {
-            case Outcome.Applied<Account> applied -> {
+            case Outcome.Applied<String> applied -> {
                 (applied.replayed() ? existing : created).incrementAndGet();
                 progress.add(1);
             }
-            case Outcome.Refused<Account>(Problem problem) -> refuse(problem, line, progress);
-            case Outcome.Unknown<Account>(Problem problem) when problem.status() == 400 ->
+            case Outcome.Refused<String>(Problem problem) -> refuse(problem, line, progress);
+            case Outcome.Unknown<String>(Problem problem) when problem.status() == 400 ->
                 refuse(problem, line, progress);
-            case Outcome.Unknown<Account>(Problem problem) ->
+            case Outcome.Unknown<String>(Problem problem) ->
                 stop.set(problem.isRejection() ? new CommandFailure(problem.toString()) : stopped(problem));
         }
     }

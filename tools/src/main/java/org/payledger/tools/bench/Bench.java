@@ -1,5 +1,6 @@
 package org.payledger.tools.bench;
 
+import java.util.function.Function;
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -29,10 +30,12 @@ import tools.jackson.databind.JsonNode;
 /** One run against one cluster: {@link #openAccounts}, any number of {@link #offer}s, then the checks of the balances. */
 final class Bench implements AutoCloseable {
     private static final int ACCOUNT_BATCH = 1000;
-    private static final int OPENING_AT_ONCE = 24_000;
-    private static final int READING_AT_ONCE = 1024;
+    private static final int OPENING_FOR_NODE = 8_000;
+    private static final int MOST_OPENING = 128_000;
+    private static final int READING_AT_ONCE = 2048;
 
     private final Workload workload;
+    private final int openingAtOnce;
     private final LedgerClient ledger;
     private final Notifications signer;
     private final List<ProcessHandle> servers;
@@ -56,6 +59,7 @@ final class Bench implements AutoCloseable {
             PrintWriter progress) {
         this.workload = workload;
         this.ledger = ledger;
+        openingAtOnce = Math.clamp((long) OPENING_FOR_NODE * settings.urls().size(), 3 * OPENING_FOR_NODE, MOST_OPENING);
         this.signer = signer;
         this.servers = servers;
         this.progress = progress;
@@ -78,6 +82,11 @@ final class Bench implements AutoCloseable {
                 : new HttpSender(client, signer, batch, workload.linger(), minimal);
     }
 
+    /** The final balances are many small reads, which cost the nodes least on the Java client's streams. */
+    private Sender reader(LoadClient client) {
+        return new ClientSender(ledger, client.loop(), false);
+    }
+
     Mismatches mismatches() {
         return mismatches;
     }
@@ -96,7 +105,7 @@ final class Bench implements AutoCloseable {
             population.found(builtIn,
                     ask(Request.get("/v1/accounts/" + population.id(builtIn))).required("balance").longValue());
         }
-        sweep("accounts opened", ACCOUNT_BATCH, OPENING_AT_ONCE,
+        sweep("accounts opened", client -> sender(client, ACCOUNT_BATCH, true), openingAtOnce,
                 account -> merchantsToo ? !population.isBuiltIn(account) : population.isCustomer(account),
                 (sender, account, done) -> {
                     NewAccount definition = population.isCustomer(account)
@@ -150,7 +159,7 @@ final class Bench implements AutoCloseable {
 
     /** Checks every customer that the load touched. Returns how many it read. */
     long checkCustomers() {
-        return sweep("customers checked", 1, READING_AT_ONCE,
+        return sweep("customers checked", this::reader, READING_AT_ONCE,
                 account -> population.isCustomer(account) && population.touched(account), balances::check);
     }
 
@@ -160,7 +169,7 @@ final class Bench implements AutoCloseable {
         if (!totals.valueStream().allMatch(total -> total.bigIntegerValue().signum() == 0)) {
             mismatches.add("expected a snapshot to sum to zero", totals);
         }
-        return sweep("merchants checked", 1, READING_AT_ONCE,
+        return sweep("merchants checked", this::reader, READING_AT_ONCE,
                 account -> population.isBuiltIn(account)
                         || (!population.isCustomer(account) && population.touched(account)),
                 balances::check);
@@ -177,11 +186,11 @@ final class Bench implements AutoCloseable {
         return Json.MAPPER.readTree(response.body());
     }
 
-    private long sweep(String what, int batch, int atOnce, IntPredicate wanted, Sweep.Visit visit) {
+    private long sweep(String what, Function<LoadClient, Sender> senders, int atOnce, IntPredicate wanted, Sweep.Visit visit) {
         try (Progress count = new Progress(progress, what)) {
             int parts = clients.size();
             IntStream.range(0, parts)
-                    .mapToObj(part -> new Sweep(sender(clients.get(part), batch, true),
+                    .mapToObj(part -> new Sweep(senders.apply(clients.get(part)),
                             IntStream.iterate(part, account -> account < population.size(), account -> account + parts)
                                     .filter(wanted)
                                     .takeWhile(_ -> mismatches.count() < Mismatches.ENOUGH).iterator(),

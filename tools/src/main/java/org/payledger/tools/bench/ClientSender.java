@@ -26,7 +26,7 @@ import org.payledger.tools.processor.model.Fact;
 record ClientSender(LedgerClient client, Executor loop, boolean minimal) implements Sender {
     @Override
     public void open(NewAccount account, Consumer<Answer> done) {
-        write(client.createAccount(account), 201, Body::of, done);
+        write(client.createAccountForId(account, () -> {}), 201, Body::ofId, done);
     }
 
     @Override
