@@ -168,7 +168,9 @@ final class Streams {
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
                 nodes * Math.floor(rate / nodes / RATE_FOR_THREAD));
-        demand = nowNanos - calledNanos > IDLE_NANOS ? 0 : Math.max(Math.max(FEWEST, earned), DEMAND_KEPT_IN_TICK * demand);
+        demand = nowNanos - calledNanos > IDLE_NANOS
+                ? 0
+                : Math.max(Math.max(FEWEST, earned), DEMAND_KEPT_IN_TICK * demand);
         return demand > 0;
     }
 

@@ -9,6 +9,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Checks;
 
@@ -18,6 +20,8 @@ final class Call implements Head {
     private static final String[] FIELDS = {"id", "method", "path", "key", "headers", "body"};
     private static final String[] HEADERS = {"prefer", "webhook-id", "webhook-timestamp", "webhook-signature",
             "stripe-signature"};
+    private static final int LEADING_BYTES = 32;
+    private static final Pattern LEADING_ID = Pattern.compile("\\{ ?\"id\": ?([0-9]{1,16}),");
     private static final byte[] ID = "{\"id\":".getBytes(US_ASCII);
     private static final byte[] STATUS = ",\"status\":".getBytes(US_ASCII);
     private static final byte[] FIRST = ",\"replayed\":false,\"body\":".getBytes(US_ASCII);
@@ -39,7 +43,7 @@ final class Call implements Head {
 
     /** Reads the line, and gives its body to the exchange. The id comes first, so that a refusal can carry it. */
     void read(byte[] bytes, int from, int length, Exchange exchange) {
-        Fields line = Fields.parse(bytes, from, length);
+        Fields line = parse(bytes, from, length);
         id = line.integer("id", 0, Checks.MAX_AMOUNT);
         line.only(FIELDS);
         if (line.has("method")) {
@@ -109,6 +113,17 @@ final class Call implements Head {
         out.writeBytes(STATUS).writeByte('0' + status / 100).writeByte('0' + status / 10 % 10)
                 .writeByte('0' + status % 10);
         out.writeBytes(answer.isReplay() ? REPLAYED : FIRST).writeBytes(answer.body()).writeBytes(END);
+    }
+
+    /** A line may be unreadable for one bad character in a user's text. Its sender must still learn which call that was. */
+    private Fields parse(byte[] bytes, int from, int length) {
+        try {
+            return Fields.parse(bytes, from, length);
+        } catch (Problem unreadable) {
+            Matcher start = LEADING_ID.matcher(new String(bytes, from, Math.min(length, LEADING_BYTES), US_ASCII));
+            if (start.lookingAt()) id = Long.parseLong(start.group(1));
+            throw unreadable;
+        }
     }
 
     private static boolean isApiPath(String path) {

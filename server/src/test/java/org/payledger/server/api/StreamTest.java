@@ -133,7 +133,8 @@ class StreamTest {
     @Test
     void aBadLineHarmsNoOther() throws IOException {
         Wire wire = open(bearer(ROOT_KEY));
-        Map.of("{'id':", "null 400", "[]", "null 400", "x".repeat(3 * Limits.CALL_BYTES), "null 413",
+        Map.of("{'id':", "null 400", "{'id':9,'body':{'\\ud800':", "9 400", "x".repeat(3 * Limits.CALL_BYTES),
+                "null 413",
                 "{'id':1,'path':'/v1/stream'}", "1 400", "{'id':2,'method':'GET','path':'/metrics'}", "2 400",
                 "{'id':3,'path':'/v1/none'}", "3 404", "{'id':4,'path':'/v1/payments','body':{}}", "4 400",
                 pay(5, " k", 1), "5 400", "{'id':6,'path':'/v1/snapshots','headers':{'authorization':'x'}}", "6 400",

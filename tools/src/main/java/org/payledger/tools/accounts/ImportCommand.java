@@ -1,18 +1,18 @@
 package org.payledger.tools.accounts;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -93,7 +93,8 @@ final class ImportCommand implements Callable<Integer> {
 
     private void send(LedgerClient client, long total) throws IOException, InterruptedException {
         Instant start = client.snapshot().asOf();
-        int inFlight = Math.clamp((long) IN_FLIGHT_FOR_NODE * cluster.urls().size(), 3 * IN_FLIGHT_FOR_NODE, MOST_IN_FLIGHT);
+        int inFlight = Math.clamp((long) IN_FLIGHT_FOR_NODE * cluster.urls().size(), 3 * IN_FLIGHT_FOR_NODE,
+                MOST_IN_FLIGHT);
         var room = new Semaphore(inFlight);
         try (var accounts = new AccountFile(file, majorUnits);
                 var progress = new Progress(output.err(), String.format(Locale.ROOT, "of %,d accounts", total));

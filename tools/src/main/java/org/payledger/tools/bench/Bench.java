@@ -1,6 +1,5 @@
 package org.payledger.tools.bench;
 
-import java.util.function.Function;
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -59,7 +59,8 @@ final class Bench implements AutoCloseable {
             PrintWriter progress) {
         this.workload = workload;
         this.ledger = ledger;
-        openingAtOnce = Math.clamp((long) OPENING_FOR_NODE * settings.urls().size(), 3 * OPENING_FOR_NODE, MOST_OPENING);
+        openingAtOnce = Math.clamp((long) OPENING_FOR_NODE * settings.urls().size(), 3 * OPENING_FOR_NODE,
+                MOST_OPENING);
         this.signer = signer;
         this.servers = servers;
         this.progress = progress;
@@ -186,7 +187,8 @@ final class Bench implements AutoCloseable {
         return Json.MAPPER.readTree(response.body());
     }
 
-    private long sweep(String what, Function<LoadClient, Sender> senders, int atOnce, IntPredicate wanted, Sweep.Visit visit) {
+    private long sweep(String what, Function<LoadClient, Sender> senders, int atOnce, IntPredicate wanted,
+            Sweep.Visit visit) {
         try (Progress count = new Progress(progress, what)) {
             int parts = clients.size();
             IntStream.range(0, parts)

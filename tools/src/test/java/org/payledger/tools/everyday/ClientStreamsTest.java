@@ -1,10 +1,12 @@
 package org.payledger.tools.everyday;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +43,12 @@ record ClientStreamsTest(TestCluster cluster) {
             });
         }
         assertThat(paid).isPositive();
+        String streamed = batches();
+        var halfAnEmoji = new NewPayment("streaming-customer", "streaming-shop", 1, 0, "USD",
+                Map.of("\ud83d", "\ud83d"));
+        assertThatThrownBy(ledger.pay("streaming-bad", halfAnEmoji).join()::orThrow)
+                .hasMessageStartingWith("invalid_request");
+        assertThat(batches()).as("a call that the node cannot read does not break the stream").isEqualTo(streamed);
         assertThat(ledger.accountAsync("streaming-shop").join().orElseThrow().balance()).isEqualTo(paid);
     }
 
