@@ -15,9 +15,9 @@ import java.util.function.LongSupplier;
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
  * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns.
  *
- * <p>A caller floods the lane once its line has been long for two seconds. Its newest requests then go first, since
- * their senders are surely still there, and those that have waited half a second are refused. A burst, a failover or a
- * cold start ends before that, and a caller that waits for its answers never makes a long line, so refusals do not add
+ * <p>A caller floods the lane once its line has been long for a second. Its newest requests then go first, since
+ * their senders are surely still there, and those that have waited half a second are refused. A burst or a
+ * failover ends before that, and a caller that waits for its answers never makes a long line, so refusals do not add
  * retries to them. Waiting costs nothing, so it also slows a flood to a rate at which refusing is cheap. Nothing here
  * remembers an overload once it has passed.
  */
@@ -34,6 +34,7 @@ final class Admission {
     }
 
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
+    private static final long FLOOD_AFTER_NANOS = MILLISECONDS.toNanos(1000);
     private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(500);
     private static final int LONG_LINE = 64;
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
@@ -170,7 +171,7 @@ final class Admission {
     }
 
     private boolean floods(Line line) {
-        return line.tickets.size() > LONG_LINE && nowNanos - line.shortNanos >= WAIT_NANOS;
+        return line.tickets.size() > LONG_LINE && nowNanos - line.shortNanos >= FLOOD_AFTER_NANOS;
     }
 
     private long waited(Line line) {

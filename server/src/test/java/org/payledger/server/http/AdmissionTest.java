@@ -93,11 +93,11 @@ class AdmissionTest {
     }
 
     @Test
-    void refusesNothingWhileTheLedgerStandsStillForOverASecond() {
-        run(1500, 5000, () -> offer("a", PEAK / 2));
+    void refusesNothingWhileTheLedgerStandsStillForNearlyASecond() {
+        run(900, 5000, () -> offer("a", PEAK / 2));
         assertThat(refused).isZero();
         run(3000, 5, () -> offer("a", PEAK / 2));
-        assertThat(finished).hasSizeGreaterThan(4000 * PEAK / 2);
+        assertThat(finished).hasSizeGreaterThan(3500 * PEAK / 2);
     }
 
     @Test
