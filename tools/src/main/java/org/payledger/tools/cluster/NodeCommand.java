@@ -35,6 +35,7 @@ public final class NodeCommand implements Callable<Integer> {
                 (thread, failure) -> LoggerFactory.getLogger(Server.class).error("Thread {} failed", thread.getName(),
                         failure));
         LowPriority.lowerOptimizingCompiler();
+        if (!child) HeapToucher.start();
         var directory = new NodeDirectory(dir);
         directory.sync();
         try {
