@@ -7,6 +7,7 @@ import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.runtime.Loop;
+import org.payledger.storage.DamagedStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +67,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
                 site.witness().erase();
                 sure = false;
             }
-            restore(machine, checkpoint);
+            restore(machine, checkpoint, plan instanceof Plan.Verify);
             if (directory.takeOrder()) {
                 // Its peers may have gone on since then, and be down now.
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
@@ -78,12 +79,15 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         }
     }
 
-    private void restore(StateMachine<?> machine, Manifest checkpoint) throws IOException {
+    /** @param again whether the state machine has failed before, so that it now has nothing but the checkpoint */
+    private void restore(StateMachine<?> machine, Manifest checkpoint, boolean again) throws IOException {
         Path files = site.directory().checkpoints().filesOf(checkpoint);
         long index;
         try {
             index = machine.restore(checkpoint.index() == 0 ? null : files);
         } catch (IOException | RuntimeException e) {
+            // A file that rotted before the checkpoint was taken matches the manifest. Trying again would never end.
+            if (again && e instanceof DamagedStore) throw new Damaged(files, String.valueOf(e.getMessage()));
             throw Halt.ofStateMachine(e);
         }
         // A group's first state has no index, and earlier releases gave the state that of its last entry of data.

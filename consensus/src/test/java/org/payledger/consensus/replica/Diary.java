@@ -15,6 +15,7 @@ import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
+import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 
 /** A state machine that lists its entries. Its checkpoints are files of a fixed number of lines, so most recur. */
@@ -31,6 +32,8 @@ final class Diary implements StateMachine<Diary.Receipt> {
     /** Is thrown by the next entry, once. */
     @Nullable
     RuntimeException failure;
+    /** Whether it finds damage in the next checkpoints that it restores, until it has started afresh. */
+    boolean findsRot;
     /** While it is set, no entry is ready. */
     boolean stalled;
     /** While it is set, checkpoints wait for it before they write. */
@@ -67,7 +70,9 @@ final class Diary implements StateMachine<Diary.Receipt> {
         restores++;
         lines.clear();
         hashes.subList(1, hashes.size()).clear();
+        findsRot &= checkpoint != null;
         if (checkpoint == null) return 0;
+        if (findsRot) throw new DamagedStore(checkpoint, "planted");
         long index = 0;
         for (Path file : Disk.list(checkpoint)) {
             List<String> found = read(file);

@@ -57,6 +57,19 @@ class HaltTest {
         assertThat(Files.exists(segment)).isTrue();
     }
 
+    /** A file that rotted before its checkpoint was taken has the checksum that the manifest lists. */
+    @Test
+    void rotThatOnlyTheStateMachineSeesDoesNotKeepTheOthersWaitingAfterAPowerLoss() {
+        int sick = group.followers().getFirst();
+        group.await("a checkpoint", group.replica(sick).checkpoint()::isDone);
+        group.hurt.add(sick);
+        group.losePower(0, 1, 2);
+        group.startAll();
+        group.node(sick).diary().findsRot = true;
+        group.write(1);
+        group.awaitAgreement();
+    }
+
     @Test
     void aStateMachineThatFailsIsRebuiltOnlyIfTheOthersCanDoWithoutIt() {
         int sick = group.followers().getFirst();
