@@ -15,7 +15,6 @@ import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.DamagedStore;
 import org.payledger.storage.files.Disk;
 
 /** A state machine that lists its entries. Its checkpoints are files of a fixed number of lines, so most recur. */

@@ -1,14 +1,11 @@
 package org.payledger.tools.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
-import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
 
 /**
@@ -21,25 +18,29 @@ record Aftermath(Cluster cluster, Callers callers) {
         Map<String, Long> balances = new TreeMap<>();
         feed.stream().flatMap(List::stream).flatMap(transaction -> transaction.entries().stream())
                 .forEach(entry -> balances.merge(entry.account(), entry.amount(), Long::sum));
-        assertThat(balances.values().stream().mapToLong(Long::longValue).sum()).as("the feed's sum").isZero();
-        assertThat(callers.ask(new Operation.TakeSnapshot()).as(Views.Snapshot.class).totals().values())
-                .containsOnly(0L);
+        require(balances.values().stream().mapToLong(Long::longValue).sum() == 0, "the feed sums to zero: " + balances);
+        Views.Snapshot snapshot = callers.ask(new Operation.TakeSnapshot()).as(Views.Snapshot.class);
+        require(snapshot.totals().values().stream().allMatch(total -> total == 0), snapshot + " sums to zero");
         Map<OpenAccount, Views.Account> shown = new LinkedHashMap<>();
         for (OpenAccount account : cluster.plan.people().accounts()) {
             Views.Account read = callers.ask(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
-            assertThat(read.balance()).as("the mended balance of %s", account.id())
-                    .isEqualTo(balances.getOrDefault(account.id(), 0L)).isGreaterThanOrEqualTo(-account.creditLimit());
+            long posted = balances.getOrDefault(account.id(), 0L);
+            require(read.balance() == posted && posted >= -account.creditLimit(),
+                    read + " holds the feed's " + posted + ", within its limit");
             shown.put(account, read);
         }
         shown.forEach((account, read) -> {
             long available = Math.max(0, read.available());
-            assertThat(payOut(account, available + 1).status()).as("spending more than %s", read).isEqualTo(402);
-            if (available > 0)
-                assertThat(payOut(account, available).status()).as("spending all of %s", read).isEqualTo(201);
+            require(payOut(account, available + 1) == 402, read + " can spend no more than it shows");
+            require(available == 0 || payOut(account, available) == 201, read + " can spend all that it shows");
         });
     }
 
-    private Reply payOut(OpenAccount account, long amount) {
-        return callers.ask(Traffic.payOut(account, amount));
+    private int payOut(OpenAccount account, long amount) {
+        return callers.ask(Traffic.payOut(account, amount)).status();
+    }
+
+    private static void require(boolean holds, String claim) {
+        if (!holds) throw new AssertionError("After a loss, it is false that " + claim);
     }
 }

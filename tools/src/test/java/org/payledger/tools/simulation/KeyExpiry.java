@@ -1,7 +1,5 @@
 package org.payledger.tools.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.payledger.tools.chaos.history.Operation;
@@ -25,15 +23,16 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         Reply latest = first;
         Duration age = Duration.ZERO;
         while (latest.sameResult(first)) {
-            assertThat(age).as("the age of a key that is still known").isLessThan(life.plus(ALLOWANCE));
+            if (age.compareTo(life.plus(ALLOWANCE)) > 0) throw new AssertionError("A key is still known after " + age);
             if (random.nextInt(4) == 0) restartANode();
             cluster.scheduler.runFor(STEP);
             latest = callers.ask(pay);
             age = Duration.ofNanos(cluster.scheduler.nowNanos() - paidNanos);
         }
-        assertThat(age).as("the age of a key that was forgotten").isGreaterThan(life.minus(STEP));
-        assertThat(latest.status()).isEqualTo(201);
-        assertThat(callers.ask(pay).sameResult(latest)).as("the new result is replayed").isTrue();
+        if (age.compareTo(life.minus(STEP)) < 0) throw new AssertionError("A key was forgotten after " + age);
+        if (!latest.succeeded() || !callers.ask(pay).sameResult(latest)) {
+            throw new AssertionError("A forgotten key is not like a new one: " + latest);
+        }
         cluster.diary.reached.add(Rare.KEY_EXPIRED);
     }
 
