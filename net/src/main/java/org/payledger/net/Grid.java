@@ -27,7 +27,7 @@ public final class Grid {
     /**
      * Lays out nodes in the order given.
      *
-     * @param cellSize how many consecutive nodes replicate together; they are kept in line, so that the packets that
+     * @param cellSize how many consecutive nodes replicate together; they make the first side, so that the packets that
      *        they exchange anyway carry calls too
      */
     public Grid(List<Integer> nodes, int cellSize) {
@@ -88,10 +88,10 @@ public final class Grid {
         int[] best = {nodes};
         for (int dimensions = 2; dimensions <= MOST_DIMENSIONS; dimensions++) {
             int[] sides = new int[dimensions];
-            int left = nodes;
-            for (int i = 0; i < dimensions; i++) {
-                int unit = i == 0 ? cellSize : 1;
-                sides[i] = unit * (int) Math.max(1, Math.round(Math.pow(left, 1.0 / (dimensions - i)) / unit));
+            sides[0] = cellSize;
+            int left = Math.ceilDiv(nodes, cellSize);
+            for (int i = 1; i < dimensions; i++) {
+                sides[i] = (int) Math.max(1, Math.round(Math.pow(left, 1.0 / (dimensions - i))));
                 left = Math.ceilDiv(left, sides[i]);
             }
             if (delay(sides) < delay(best)) best = sides;

@@ -15,7 +15,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         @Nullable Integer warmUpSeconds) {
     public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int PACKET_MICROS = 400;
+    private static final int PACKET_MICROS = 600;
     private static final int MOST_LOOPS = 128;
 
     public Tuning {

@@ -150,7 +150,7 @@ final class RoutingTest {
         long writes = IntStream.range(0, NODES).mapToLong(simulation.network()::writesOf).sum();
         assertThat(writes).as("a frame and its reply would be two writes if they went directly")
                 .isLessThan(50L * 300 * 4);
-        assertThat(layout.grid().sides()).containsExactly(6, 4, 4);
+        assertThat(layout.grid().sides()).containsExactly(3, 6, 6);
     }
 
     @Test
