@@ -1,0 +1,44 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.Simulation;
+import org.payledger.tools.chaos.load.Population;
+
+/** Every clock jumps further ahead than a shard would follow by itself. */
+final class LongJumpTest {
+    private static final Duration YEAR = Duration.ofDays(365);
+
+    @Test
+    void aJumpOfAYearIsFollowedOnlyOnceItHasLastedTenMinutes() {
+        var simulation = new Simulation(1);
+        var plan = new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10), false,
+                new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32);
+        try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
+            var cluster = new Cluster(simulation, plan, diary);
+            cluster.ids().forEach(cluster::start);
+            cluster.demand("a cluster that is well", cluster::isWell);
+            cluster.ids().forEach(id -> cluster.machine(id).shiftClock(YEAR));
+
+            cluster.scheduler.runFor(Duration.ofSeconds(590));
+            assertThat(ledgerTime(cluster)).isBefore(Machine.START.plus(Duration.ofHours(1)));
+            cluster.scheduler.runFor(Duration.ofSeconds(20));
+            assertThat(ledgerTime(cluster)).isAfter(Machine.START.plus(YEAR));
+        }
+    }
+
+    private static Instant ledgerTime(Cluster cluster) {
+        var micros = new CompletableFuture<Long>();
+        cluster.running().getFirst().enter(cluster.scheduler.random(),
+                gateway -> gateway.snapshot().thenAccept(snapshot -> micros.complete(snapshot.asOf())));
+        cluster.demand("a snapshot", micros::isDone);
+        return Instant.EPOCH.plus(micros.join(), ChronoUnit.MICROS);
+    }
+}
