@@ -51,6 +51,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         if (!child) Thread.currentThread().join();
         System.in.transferTo(OutputStream.nullOutputStream());
+        LoggerFactory.getLogger(Server.class).info("This node stops, since the process that started it has ended");
         orphaned = true;
         return AS_IF_BY_SIGTERM;
     }

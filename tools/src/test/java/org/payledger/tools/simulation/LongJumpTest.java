@@ -19,7 +19,8 @@ final class LongJumpTest {
     @Test
     void aJumpOfAYearIsFollowedOnlyOnceItHasLastedTenMinutes() {
         var simulation = new Simulation(1);
-        var plan = new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10), false,
+        var plan = new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10),
+                false,
                 new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32);
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
             var cluster = new Cluster(simulation, plan, diary);
