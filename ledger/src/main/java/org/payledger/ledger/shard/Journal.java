@@ -156,7 +156,7 @@ final class Journal {
         long first = in.readLong();
         long prefix = in.readAdded(first);
         long time = first < 0 ? ~first : first;
-        boolean untouched = (int) time == id.stamp() && prefix == id.keyPrefix() && in.skipIf(PAYMENT)
+        boolean untouched = TransactionId.of(shard, id.position(), time, prefix).equals(id) && in.skipIf(PAYMENT)
                 && sequels.get(RowKeys.position(id.position())) == null;
         return untouched ? earlier(id.position(), time, prefix) : null;
     }

@@ -144,13 +144,17 @@ public final class ShardBenchmark {
         allocated[kind.ordinal()] -= THREAD.getCurrentThreadAllocatedBytes();
         nanos[kind.ordinal()] -= THREAD.getCurrentThreadCpuTime();
         byte[] answer = kind == Kind.BALANCE
-                ? ((Reading.Answered) shard.prefetcher().tryRead(frame)).replies()
+                ? read(frame)
                 : apply(frame);
         nanos[kind.ordinal()] += THREAD.getCurrentThreadCpuTime();
         allocated[kind.ordinal()] += THREAD.getCurrentThreadAllocatedBytes();
         Decoder in = new Decoder(answer);
         Frames.open(in);
         return IntStream.range(0, CALLS).mapToObj(_ -> Frames.REPLIES.read(in)).toList();
+    }
+
+    private byte[] read(byte[] frame) {
+        return shard.prefetcher().tryRead(frame) instanceof Reading.Answered(byte[] replies) ? replies : shard.read(frame);
     }
 
     private byte[] apply(byte[] frame) {
