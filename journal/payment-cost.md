@@ -51,4 +51,4 @@ shard threads are the limit, and over a third of the machine is idle. Its CPU we
 
 With 15 million accounts on one shard, all in the page cache, reading a payer from its file takes about 6 µs: 45% in the two system
 calls, 32% in the index and 13% decompressing (one profile). At 6,000 payments/s that is 4% of a one-core node, so it was left. A miss in the
-page cache still stops the shard's thread.
+page cache stopped the shard's thread. [Applying a payment in place](flat-shard.md) tells what came next.

@@ -6,6 +6,9 @@
  * are negative, unless the account is unlimited; a key has at most one result for each claim; a shard acts as a home
  * or claims keys only for slots that it owns.
  *
+ * <p>A payment's path reads and writes encoded bytes without their records: see {@code KeyedCommand}, {@code Account},
+ * {@code Journal} and {@code KeyBook}. A change to one of those records must be made there too.
+ *
  * <p>No command may throw because of what it says, since every replica would replay it for ever. After a forced quorum,
  * even a command from another shard may name something that this shard has lost.
  */

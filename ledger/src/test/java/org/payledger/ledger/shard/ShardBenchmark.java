@@ -154,7 +154,9 @@ public final class ShardBenchmark {
     }
 
     private byte[] read(byte[] frame) {
-        return shard.prefetcher().tryRead(frame) instanceof Reading.Answered(byte[] replies) ? replies : shard.read(frame);
+        return shard.prefetcher().tryRead(frame) instanceof Reading.Answered(byte[] replies)
+                ? replies
+                : shard.read(frame);
     }
 
     private byte[] apply(byte[] frame) {
