@@ -1,5 +1,7 @@
 # The Java client
 
+Calls now travel on [streams](sharing-packets.md), and the batches described here carry them only while none is open.
+
 ## One path for writes
 
 A client that sends single requests when idle and batches under load has two encodings of a key (header and JSON) and two

@@ -17,7 +17,7 @@ import java.util.concurrent.*;
 
 /**
  * What a call costs in framing alone, over HTTP/2 and as a line of a stream. One thread answers a payment-sized request
- * with a minimal answer, and parses no JSON. See ../../streams.md.
+ * with a minimal answer, and parses no JSON. See ../../sharing-packets.md.
  *
  * <p>Run it with h2load on the PATH: java -cp 'netty jars, netty-codec-http2 among them' Floor.java
  */
