@@ -75,7 +75,7 @@ A resting merge lasts minutes, so newer runs are merged beside it. The price is 
 each new key. We first let a merge write only two rows for each new one. A saturated shard then kept about 30 runs of claims, and
 its median batch took 1.8 ms against 1.0-1.3; it is now eight. The journal's runs never overlap, so their blocks are now copied and not compressed again.
 
-Pacing does not lower the average. Flat out, a month's ledger still takes [26-60% more CPU](../docs/storage.md#a-month-of-payments)
+Pacing does not lower the average. Flat out, a month's ledger still takes 26-60% more CPU
 than an empty one. Merging states ten at a time would rewrite less, but left too many runs. Not tried: one filter over several
 buckets, and keeping a merge's progress over a restart.
 
@@ -103,4 +103,5 @@ next step.
 
 No mapping: a page fault holds up the collector's safepoint, and so every thread. No `FileChannel`: one interrupted reader,
 such as an audit that is stopping, closes it for the shard too. So a read is a seek and a read on a `RandomAccessFile`. Both
-were reasoned, not measured.
+were reasoned, not measured. (The simulated disk later needed channels, so each reader now takes one for itself. That change, and the
+filters that replaced those above, are in [the store on the loop](store-on-the-loop.md).)

@@ -4,8 +4,8 @@
  * file. Runs are <b>merged</b> as they pile up. The <b>manifest</b> lists the runs of a checkpoint. A table's
  * {@code Shape} sets its block size, filter and merge policy.
  *
- * <p>The shard's thread touches only memory, and reads runs. Flushes, checkpoints and expiry run in one queue for each
- * store, so a checkpoint holds exactly the memtables frozen before it, and never lacks a row that had not expired by
+ * <p>The owner's thread touches only memory, and the blocks that nobody fetched for it. Slow work is done by {@code Job}s, in
+ * steps. Flushes, checkpoints and expiry run in one queue for each store, so a checkpoint holds exactly the memtables frozen before it, and never lacks a row that had not expired by
  * then. Merges run beside that queue, since they do not change what a tree holds.
  */
 package org.payledger.storage.lsm;
