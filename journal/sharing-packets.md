@@ -76,6 +76,11 @@ instead would pass a call back and forth for ever in a cluster that needs more t
 In one run of the mix at 2,000 a second, two nodes in turn were stopped with SIGSTOP, and then the third was killed. The longest
 waits were 285, 272 and 181 ms, and every balance was right.
 
+On 24 cold one-core machines, a generator ran at 5,000 of its 12,500 a second for the first 20 s, with waits of up to 36 s. Reading
+the code found two ways in which the client could add to that. A stream that took a second to open was taken for a
+gateway's, and tried ever less often. And nodes that fell silent in turn got copies of copies without end. Now the first holds only
+until some stream has opened, and an attempt has at most two copies. Whether these were the cause was not measured.
+
 ## The client's own cost
 
 A timer for each call's deadline became one for the earliest. Binding a yes straight from its bytes, and writing the lines

@@ -2,15 +2,20 @@ package org.payledger.client;
 
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A write, a notification or a look-up: a call that is safe to repeat, and small enough to share a stream. */
 abstract class Errand {
+    /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
+    private static final int MOST_COPIES = 2;
+
     final Call<?> call;
     /** Where it is best sent; see {@link Targets}. */
     final int target;
     private final Streams streams;
     private final Runnable whenResent;
+    private final AtomicInteger copies = new AtomicInteger();
     private volatile @Nullable URI lastNode;
 
     /** @param whenResent runs before the outcome is known, if the call was sent more than once */
@@ -49,6 +54,17 @@ abstract class Errand {
         return fitsInLine() && streams.offer(this);
     }
 
+    final boolean mayBeCopied() {
+        return copies.get() < MOST_COPIES;
+    }
+
+    /** Sends it again while a silent node still has it. */
+    final void copy() {
+        copies.incrementAndGet();
+        resent();
+        send();
+    }
+
     final void resent() {
         whenResent.run();
     }
@@ -57,6 +73,7 @@ abstract class Errand {
     final void settle(Reply reply, boolean refused) {
         if (call.unsettledAttempts() > 0) resent();
         lastNode = reply.node();
+        copies.set(0);
         call.settle(reply, refused, this::send);
     }
 }

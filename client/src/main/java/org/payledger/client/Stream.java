@@ -158,7 +158,8 @@ final class Stream {
     synchronized List<Errand> supersede() {
         List<Errand> errands = new ArrayList<>();
         for (Sent sent : unanswered.values()) {
-            if (!sent.superseded) errands.add(sent.errand);
+            if (sent.superseded || !sent.errand.mayBeCopied()) continue;
+            errands.add(sent.errand);
             sent.superseded = true;
         }
         return errands;
@@ -247,7 +248,7 @@ final class Stream {
             Sent sent = unwritten.remove();
             sent.written = true;
             sent.writtenNanos = nowNanos;
-            if (sent.errand.call.outcome().isDone()) unanswered.remove(sent.id);
+            if (sent.superseded || sent.errand.call.outcome().isDone()) unanswered.remove(sent.id);
             else
                 packet.add(sent);
         }

@@ -60,6 +60,8 @@ final class Streams {
     private final AtomicBoolean ticking = new AtomicBoolean();
     private volatile Leaders leaders = Leaders.NONE;
     private long tickNanos = System.nanoTime();
+    /** Whether any stream has opened. After that, one that is slow to open is taken for a busy node's, not a gateway's. */
+    private boolean offered;
     private long calledNanos;
     private long callsSeen;
     /** Calls a second, smoothed so that one burst opens no streams. */
@@ -127,7 +129,7 @@ final class Streams {
         arrange();
         if (leaders.streams().stream().anyMatch(stream -> !stream.isSilent())) {
             for (Stream stream : streams) {
-                if (stream.isSilent()) stream.supersede().forEach(Streams::copy);
+                if (stream.isSilent()) stream.supersede().forEach(Errand::copy);
             }
         }
         if (needed || !streams.isEmpty()) {
@@ -136,11 +138,6 @@ final class Streams {
         } else {
             ticking.set(false);
         }
-    }
-
-    private static void copy(Errand errand) {
-        errand.resent();
-        errand.send();
     }
 
     private synchronized List<Stream> streams() {
@@ -200,13 +197,14 @@ final class Streams {
     private @Nullable Stream tend(Lane lane, boolean keep) {
         Stream stream = lane.stream;
         if (stream != null) {
-            boolean stuck = !stream.hasOpened()
-                    && stream.quietNanos() > SILENCES_TO_OPEN * transport.silence().toNanos();
+            offered |= stream.hasOpened();
+            long patienceNanos = offered ? transport.attemptNanos(0) : SILENCES_TO_OPEN * transport.silence().toNanos();
+            boolean stuck = !stream.hasOpened() && stream.quietNanos() > patienceNanos;
             if (!keep || stuck) stream.retire();
             if (!stream.isClosed()) return stream;
             lane.stream = null;
             // A URL that connects but gives no stream is probably a gateway that never will, so it is asked ever less.
-            lane.restNanos = stream.hasConnected() && !stream.hasOpened()
+            lane.restNanos = stream.hasConnected() && !offered
                     ? Math.min(LONGEST_REST_NANOS, 2 * lane.restNanos)
                     : FIRST_REST_NANOS;
             lane.restUntilNanos = System.nanoTime() + (stream.hasOpened() ? TICK.toNanos() : lane.restNanos);
