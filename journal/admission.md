@@ -10,7 +10,9 @@ There were also about ten thresholds, several of which measured latency that the
 The node is also moving to one event loop for each core, which will run consensus too. Netty's decoder parses all that a socket
 gives, in one go, so a few pipelining callers could have held that loop for long enough to cause an election.
 
-## The rule
+## The first rule
+
+[Patience](#patience-and-what-refusals-cost) says what has changed in it since.
 
 **A request starts when its lane has room, and is refused if it has not started within half a second.** Its cost is its head,
 four times its body, a fixed overhead, and its expected answer: 512 KiB for a page, and for another read the size of the last
@@ -85,6 +87,42 @@ refusal costs a read and a write. That was not profiled.
   made the turns long, and the payments' one millisecond in each was too little. Order fixed it, and not size.
 - **That refusals could have what time is left.** With 125 µs in each turn, a flood at three times the peak got almost no
   refusals. Throughput held, but the callers timed out with no answer. They now get at least an eighth of the time, and whatever is spare.
+
+## Patience, and what refusals cost
+
+On three separate one-core machines, a caller with only 48 batches in flight had 1.5 million payments refused in 35 s while
+cores idled. The room was a quarter second of work and the wait half a second, so any caller whose own window made a latency
+over three quarters of a second was refused, rested for `Retry-After`, and left the node idle. A shard also refused new keys
+after 200 ms of backlog, which was less than the queue that admission itself allowed.
+
+**A request now waits in order for two seconds. Only a line that has had more than 64 requests for a whole second is a flood,
+and gets the first rule: newest first, and half a second.** The horizon is 300 ms, and a shard's backlog 900 ms. With three
+one-core nodes on one busy machine, the same 48 batches then ran at 72,200 payments/s, and the node that was checked had
+refused none (one run).
+
+| Tried | Result |
+|---|---|
+| A horizon of 400 ms, twice the round trip of a large cluster | The model no longer recovered within 1.1 s. 300 ms does, and grows the room at a latency of 200 ms |
+| A flood only after two seconds | Offered 100,000/s against a peak near 45,000, it served 38,000-49,000 and was back in the second second. At 140,000 against at least 50,000 it served 30,000-41,000 and took over 3 s, since all that piled up had to be refused. One second was chosen by reasoning; its own run was too disturbed to compare |
+
+Refusals used to get any spare time of the loop. On one core no time is spare: the compiler and the store's workers need it, and
+a cold node that refuses stays cold. One cold cluster was offered 130,000 single payments a second, on a machine with a load of
+47, and the rule was switched every 6 s while it ran. The figures are mean payments served a second, in the order run.
+
+| Refusals get | First round | Second | Third |
+|---|---|---|---|
+| An eighth, and all spare time | 9,400 | 12,300 | 13,700 |
+| Strictly an eighth | 16,200 | 17,400 | 26,600 |
+| Strictly a quarter | 12,400 | 17,200 | 32,300 |
+
+The node was warming throughout, but each step from spare time to the strict eighth gained, and neither step back did. The strict
+eighth stays, which reverses a choice above that was measured on warm nodes. Its price is that most of a flood then gets no
+answer in time rather than a 429. The goals for three and ten times the peak have not been shown with it.
+
+**Scans.** `export balances` beside 10,000 single payments a second raised their p99 from 14-25 ms to 45-80 ms. A loop that serves
+writes now runs one page of balances at a time, and rests for four times as long as the page took. The p99 then went from 21-32 ms
+to 27-40 ms, with one second at 82 ms, and the export from 60,000 to 29,000 balances a second (one run each, load 42-50). The goal
+of 20% is not shown. The feed is not paced, because its readers must be able to keep up with the payments.
 
 ## What is still open
 

@@ -39,6 +39,12 @@ final class Admission {
     private static final int LONG_LINE = 64;
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
+    /**
+     * A lane of writes may spend one part in this many of the time on refusals, and any other a quarter of that. They get
+     * no spare time, since the compiler and the store's workers need it to make the node fast again.
+     */
+    private static final int REFUSING_SHARE = 8;
+    private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(4);
     /** A paced lane rests for this many times as long as it worked, up to a limit. */
     private static final int REST_PER_WORK = 4;
     private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(200);
@@ -72,6 +78,7 @@ final class Admission {
     private long startedInTurn;
     private double finishedLately;
     private long nowNanos;
+    private long refusingNanos;
     private boolean paced;
     private long startedNanos;
     private long restedNanos;
@@ -87,6 +94,8 @@ final class Admission {
     /** Begins a turn, which comes this long after the last one. */
     void advance(long elapsedNanos) {
         nowNanos += elapsedNanos;
+        long share = elapsedNanos / (lane.grows ? REFUSING_SHARE : 4 * REFUSING_SHARE);
+        refusingNanos = Math.clamp(refusingNanos + share, -MOST_REFUSING_NANOS, MOST_REFUSING_NANOS);
         finishedLately *= Math.exp(-elapsedNanos / HORIZON_NANOS);
     }
 
@@ -152,22 +161,22 @@ final class Admission {
         return false;
     }
 
-    /** Refuses those that have waited too long, for about this long at most, and returns whether some are left. */
-    boolean refuseSome(long sliceNanos) {
-        if (turns.isEmpty()) return false;
-        long begun = stopwatch.getAsLong();
+    /** Refuses those that have waited too long, as far as its share of the time allows. */
+    void refuseSome() {
+        if (turns.isEmpty() || refusingNanos <= 0) return;
         for (Line line : List.copyOf(turns)) {
-            while (!line.tickets.isEmpty() && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
-                if (stopwatch.getAsLong() - begun > sliceNanos) return true;
+            while (refusingNanos > 0 && !line.tickets.isEmpty()
+                    && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
+                long begun = stopwatch.getAsLong();
                 Waiter stale = line.tickets.removeFirst().waiter;
                 if (stale.isWaiting()) stale.refuse();
+                refusingNanos -= stopwatch.getAsLong() - begun;
             }
             if (line.tickets.isEmpty()) {
                 lines.remove(line.caller);
                 turns.remove(line);
             }
         }
-        return false;
     }
 
     private boolean floods(Line line) {

@@ -23,10 +23,6 @@ final class Loop {
     private static final long STRANGERS_SLICE_NANOS = MICROSECONDS.toNanos(250);
     /** While requests wait, a turn comes at least this often. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
-    /** A lane's refusals get this fraction of the time since the last turn, so that they neither starve nor stop the work. */
-    private static final int REFUSING_SHARE = 8;
-    private static final long LEAST_REFUSING_NANOS = MICROSECONDS.toNanos(125);
-    private static final long MOST_REFUSING_NANOS = MICROSECONDS.toNanos(4000);
     /** One turn in this many serves every lane, whatever is left of more urgent work. */
     private static final int TURNS_PER_CHANCE = 8;
     private static final List<Lane> LANES = List.of(Lane.values());
@@ -107,9 +103,8 @@ final class Loop {
      * earlier has work left. So under overload requests wait in line, where they can be refused.
      */
     private void turn() {
-        boolean more = false;
         try {
-            long refusingNanos = Math.clamp(keepTime() / REFUSING_SHARE, LEAST_REFUSING_NANOS, MOST_REFUSING_NANOS);
+            keepTime();
             boolean forAll = ++turns % TURNS_PER_CHANCE == 0;
             proceed(readyKnown, KNOWN_SLICE_NANOS);
             proceed(readyStrangers, STRANGERS_SLICE_NANOS);
@@ -118,14 +113,15 @@ final class Loop {
             for (Lane lane : LANES) {
                 boolean yields = !readyKnown.isEmpty() || (behind && lane.yields());
                 if (forAll || !yields) behind |= admission(lane).startSome();
-                more |= admission(lane).refuseSome(lane.grows ? refusingNanos : refusingNanos / 4);
+                admission(lane).refuseSome();
             }
         } finally {
-            planNextTurn(more);
+            planNextTurn();
         }
     }
 
-    private void planNextTurn(boolean more) {
+    private void planNextTurn() {
+        boolean more = false;
         anyWaited = false;
         for (Admission lane : lanes) {
             anyWaited |= lane.hasWaiters();
@@ -153,9 +149,8 @@ final class Loop {
         }
     }
 
-    /** Returns the time since the last turn began. */
     @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
-    private long keepTime() {
+    private void keepTime() {
         long now = System.nanoTime();
         // A pause of the whole process, as for loading classes, is no overload, so it does not use up anyone's wait.
         long elapsed = anyWaited ? Math.min(now - turnedNanos, 4 * TICK_NANOS) : now - turnedNanos;
@@ -168,6 +163,5 @@ final class Loop {
             dateSecond = millis / 1000;
             dateLine = ("Date: " + DateFormatter.format(new Date(millis)) + "\r\n").getBytes(StandardCharsets.US_ASCII);
         }
-        return elapsed;
     }
 }

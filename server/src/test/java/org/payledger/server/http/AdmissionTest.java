@@ -65,7 +65,7 @@ class AdmissionTest {
             }
             eachMillisecond.run();
             admission.startSome();
-            admission.refuseSome(1);
+            admission.refuseSome();
         }
     }
 
@@ -83,6 +83,16 @@ class AdmissionTest {
         run(100, 5, () -> offer("a", PEAK / 2));
         assertThat(refused).isZero();
         assertThat(underWay).hasSizeLessThanOrEqualTo(5 * PEAK);
+    }
+
+    @Test
+    void spendsAnEighthOfItsTimeOnRefusalsHoweverIdleItIs() {
+        long refusalNanos = 25_000;
+        admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * refusalNanos);
+        run(3000, 5, () -> offer("a", 10 * PEAK));
+        run(1000, 5, () -> offer("a", 10 * PEAK));
+        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(120), MILLISECONDS.toNanos(130));
+        assertThat(finished).hasSize(1000 * PEAK);
     }
 
     @Test
