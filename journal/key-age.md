@@ -68,7 +68,8 @@ restarted two hours ahead expired every shorter hold.
 | **Each node doubts its own jumps ahead, and the shard refuses any step of over a week** | Chosen |
 
 The median then does the rest: while a majority runs, it outvotes a node that restarts into the wrong date. A node that saw a jump last ten
-minutes, and finds ledger time behind by that very jump, moves the time as an operator would. At first that too was left to an operator, but
+minutes, and finds ledger time behind by no more than that, moves the time to the median as an operator would. (The first
+version asked for the very same amount, and failed on real nodes whose ledger time was two hours ahead to begin with.) At first that too was left to an operator, but
 a cluster that boots with an old date and is then corrected would have dated its payments wrongly until somebody looked. A shard
 that is added later takes its first time from the others, or it would drag a lagging ledger ahead.
 

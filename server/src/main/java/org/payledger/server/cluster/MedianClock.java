@@ -50,7 +50,7 @@ public final class MedianClock {
         return steady.jumpMicros();
     }
 
-    /** Whether this node saw its clock jump by about this much, and stay there for ten minutes. */
+    /** Whether this node saw its clock jump by this much at least, and stay there for ten minutes. */
     public synchronized boolean sawLastingJump(long micros) {
         return steady.explains(micros);
     }

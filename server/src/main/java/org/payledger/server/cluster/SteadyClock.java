@@ -41,8 +41,8 @@ final class SteadyClock {
         return latest - trusted;
     }
 
-    /** Whether ledger time that lags by this much does so because of the last jump that was seen to last. */
+    /** Whether the last jump that was seen to last covers this lag. Ledger time may have been ahead before it. */
     boolean explains(long lagMicros) {
-        return lagMicros > 0 && Math.abs(lagMicros - lastedMicros) <= PROBATION_MICROS;
+        return lagMicros > 0 && lagMicros <= lastedMicros + PROBATION_MICROS;
     }
 }

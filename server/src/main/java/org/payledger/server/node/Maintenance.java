@@ -9,6 +9,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.runtime.Loop;
 import org.payledger.server.cluster.Chore;
+import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.MedianClock;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
@@ -22,11 +23,13 @@ final class Maintenance implements AutoCloseable {
     private final Hosts hosts;
     private final Gateway gateway;
     private final MedianClock clock;
+    private final Maps maps;
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     private final Chore sweeping;
     private final Chore checkpointing;
 
-    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock) {
+    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps) {
+        this.maps = maps;
         this.clock = clock;
         this.hosts = hosts;
         this.gateway = gateway;
@@ -50,9 +53,12 @@ final class Maintenance implements AutoCloseable {
 
     /** A shard cannot tell a jump of over a week that has lasted from a wrong date at a restart, but this node can. */
     private void followLastingJump() {
-        if (hosts.all().stream().anyMatch(host -> clock.sawLastingJump(host.lagMicros()))) {
-            // If it fails, the lag remains and the next sweep tries again.
-            gateway.advanceTime(clock.ownMicros());
+        for (ShardHost host : hosts.all()) {
+            if (!clock.sawLastingJump(host.lagMicros())) continue;
+            // This node's clock may be the only one that jumped. If the move fails, the next sweep tries again.
+            clock.microsFor(maps.current(), host.number(), host.replica().status().members())
+                    .ifPresent(median -> gateway.advanceTime(Math.min(median, clock.ownMicros())));
+            return;
         }
     }
 

@@ -87,7 +87,7 @@ public final class Node {
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
                 new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slotsAfterMove()),
-                clock);
+                clock, maps);
     }
 
     /** Starts to gossip, and to tell those who ask how this node is. */

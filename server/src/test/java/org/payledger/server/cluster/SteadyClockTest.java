@@ -37,7 +37,7 @@ class SteadyClockTest {
         assertThat(clock.explains(YEAR)).isFalse();
         error(601, YEAR);
         assertThat(clock.explains(YEAR + SECOND)).isTrue();
-        assertThat(clock.explains(YEAR / 12)).as("the lag after a long stop").isFalse();
+        assertThat(clock.explains(YEAR / 2)).as("ledger time was ahead already").isTrue();
         assertThat(clock.explains(2 * YEAR)).as("a second jump, which only others saw").isFalse();
     }
 

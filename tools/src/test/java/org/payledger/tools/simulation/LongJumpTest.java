@@ -26,10 +26,13 @@ final class LongJumpTest {
             var cluster = new Cluster(simulation, plan, diary);
             cluster.ids().forEach(cluster::start);
             cluster.demand("a cluster that is well", cluster::isWell);
+            // Ledger time is already ahead, so it will lag by less than the jump.
+            long ahead = ChronoUnit.MICROS.between(Instant.EPOCH, Machine.START.plus(Duration.ofHours(2)));
+            cluster.running().getFirst().enter(cluster.scheduler.random(), gateway -> gateway.advanceTime(ahead));
             cluster.ids().forEach(id -> cluster.machine(id).shiftClock(YEAR));
 
             cluster.scheduler.runFor(Duration.ofSeconds(590));
-            assertThat(ledgerTime(cluster)).isBefore(Machine.START.plus(Duration.ofHours(1)));
+            assertThat(ledgerTime(cluster)).isBefore(Machine.START.plus(Duration.ofHours(3)));
             cluster.scheduler.runFor(Duration.ofSeconds(20));
             assertThat(ledgerTime(cluster)).isAfter(Machine.START.plus(YEAR));
         }
