@@ -91,6 +91,31 @@ So touching does most of the good on a single node. The small generation makes t
 the time spent in pauses. Heaps over 4 GiB are not touched. The options are in the launcher, since `init` cannot know the cores of a
 node's machine, so the nodes that `up` starts do not get them.
 
+### Touching the heap in the background
+
+Once a payment allocated far less, three one-core nodes with 2 GB heaps took batched payments flat out, on a busy machine. One run each.
+
+| heap | the main thread's CPU to start, s | median pause, ms | longest |
+|---|---|---|---|
+| Touched by `AlwaysPreTouch` | 6.3, and 10.3 in another start | 6.3 | 32 |
+| Untouched | 1.5 | 36 | 138 |
+| **Touched by a thread of low priority** | 1.6 | 7.4 | 24 |
+
+The old generation grows by about 25 MB a second under that load, so touching still matters. But a node that waits ten seconds for it
+cannot vote, and has then been away too long to count for a majority at once. It now asks Linux to fill the heap's pages in, from the low end, with `madvise`.
+
+The same load, with the heap touched in the background. Pauses are summed over the three nodes for the last half minute.
+
+| young generation | collections before promotion | median pause, ms | longest | all pauses | heap in use at the end, MB |
+|---|---|---|---|---|---|
+| 48 MB | 4 | 7.4 | 24 | 2,680 | 1,172 |
+| 48 MB | 1 | 6.4 | 16 | 2,734 | 1,900 |
+| 160 MB | 2 | 10.4 | 25 | 1,239 | 1,070 |
+| **160 MB** | **4** | 8.7 | 16 | 880 | 1,082 |
+
+What survives is mostly the batches in flight, which a larger generation does not add to. The young generation is now a twelfth of the heap,
+from 48 to 160 MB. The rates, 81,000-91,000 a second, were within the machine's noise. The settings for many cores were not measured again.
+
 ## Compiling
 
 The optimising compiler needs about 20 core-seconds for a node, and until it is done the node runs profiling code at a
@@ -119,11 +144,11 @@ Batched payments showed no difference.
 
 Nodes get the limits on size, unless `payledger up` can give each eight cores. The limit on depth was later dropped (b629e6f): it saved no
 compiling time, and left calls such as `String.charAt` in the loops that check headers. The cache is not used: it fits one JDK and one
-build, so it cannot be shipped, and it would be stale at an upgrade, which is when every node restarts.
+build, so it cannot be shipped, and it would be stale at an upgrade, which is when every node restarts. [Warming up](warming-up.md) has later figures.
 
 ## Wrong guesses
 
 - I took the first young pauses, of 30-260 ms, for copying. Three quarters of that was the first touch of memory, which is very
-  slow in a virtual machine that returns free pages to its host. `-XX:+AlwaysPreTouch` cures it. It is the default only on one core, since it
+  slow in a virtual machine that returns free pages to its host. `-XX:+AlwaysPreTouch` cures it. It was the default only on one core, since it
   delays each start by seconds there, and exhausts a machine that was given several nodes' default heaps.
 - I expected ZGC to win on many cores, twice.

@@ -21,7 +21,7 @@ Not built:
 - A fixed delay before leading. The time to warm up was 8-14 s on 32 cores and 20 s on five, and an idle node needs none.
 - Refusing part of a cold node's requests. That would shorten waits for clients that retry, and fail those that do not.
 - Rehearsing requests against a ledger in memory before listening. What remains of the wait is the cold HTTP path, so
-  this or an ahead-of-time cache is the next thing to try.
+  this or an ahead-of-time cache was the next thing to try, and is in [warming up](warming-up.md).
 
 ## Choice
 

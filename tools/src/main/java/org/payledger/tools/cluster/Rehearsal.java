@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -66,24 +67,36 @@ final class Rehearsal implements WarmUp {
         if (limit.isZero() || !hasRoom() || !worthwhile.getAsBoolean()) return;
         LOG.info("Warming up for at most {} s before listening", limit.toSeconds());
         long startNanos = System.nanoTime();
-        try (ExecutorService threads = Executors.newThreadPerTaskExecutor(stageThreads())) {
+        // The JDK's one thread for timeouts takes after whoever starts it, so that must not be the rehearsal.
+        new CompletableFuture<Boolean>().completeOnTimeout(true, 0, MILLISECONDS).join();
+        ThreadFactory factory = stageThreads();
+        ExecutorService threads = Executors.newThreadPerTaskExecutor(factory);
+        try {
+            Process load = threads.submit(() -> open(config, threads)).get();
             try {
-                Process load = threads.submit(() -> open(config, threads)).get();
-                try {
-                    awaitCompilers(load, () -> System.nanoTime() - startNanos < limit.toNanos()
-                            && worthwhile.getAsBoolean());
-                } finally {
-                    load.destroyForcibly().waitFor();
-                }
+                awaitCompilers(load,
+                        () -> System.nanoTime() - startNanos < limit.toNanos() && worthwhile.getAsBoolean());
             } finally {
-                servers.forEach(server -> threads.execute(server::close));
+                load.destroyForcibly();
             }
             LOG.info("Warmed up for {} ms", NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         } catch (ExecutionException | InterruptedException e) {
             LOG.warn("Could not warm up, so the first requests will be slow", e);
+        } finally {
+            // A node that is needed must not wait for this, which takes seconds on a busy core.
+            factory.newThread(() -> clearAway(threads)).start();
         }
+    }
+
+    private void clearAway(ExecutorService threads) {
+        servers.forEach(server -> threads.execute(server::close));
+        threads.close();
         servers.clear();
-        Disk.deleteTree(stage.root());
+        try {
+            Disk.deleteTree(stage.root());
+        } catch (IOException _) {
+            // The next start deletes what is left.
+        }
     }
 
     /** The rehearsal must not take the last of what the real node needs. */

@@ -1,0 +1,76 @@
+# Warming up
+
+## Problem
+
+On one core the optimizing compiler needs 13-20 s for one kind of load and over 30 s for all of them, and it needs that time
+just when the code is slowest. A new cluster of three one-core nodes, offered the mix at 2,000 single requests a second, had
+a p99 over 100 ms for seven seconds, with peaks of 1.5-2.1 s. At 96 nodes a cold cluster did not keep up with the peak at all.
+
+Every figure here is from one shared 32-core machine with a load average of 25-50, on which other programs also used the nodes'
+cores. Runs are single unless two values are given. They show large effects only.
+
+## Options
+
+| option | start, s | seconds with p99 over 100 ms | its cost |
+|---|---|---|---|
+| Nothing | 4.3, 4.7 | 7, 7 | |
+| JDK 25's ahead-of-time cache, trained for 25 s on the same load | 2.5, 2.8 | 4, 2 | That training, up to 10 s to assemble it, and 62 MB |
+| A rehearsal of 70 s | 76 | 1 | The wait |
+
+The cache saved half of the quick compiler's time and none of the optimizing compiler's: 13.9 and 14.4 s with it, against 12.6
+and 12.0 without.
+
+**The cache is not used.** It fits one JDK build and the jars' modification times, so one from the release would seldom be
+accepted, and each machine would have to train its own. There is no good moment for that:
+
+- Before the first start, it doubles that wait, and leaves the node with no cache after an upgrade.
+- Later, it puts a second JVM beside a node whose memory has been sized to fill the machine.
+- The node could record its own run, but JDK 25 writes the recording only at a clean exit.
+
+It would help only where there is no rehearsal, which is after a power loss on all nodes, and there by a few seconds.
+
+## Choice
+
+A starting node opens its real replicas first, so that it votes and keeps up. Before it listens, it runs three more servers in
+its own process, on loopback and at a low priority, and loads them with `bench` from a child process.
+
+- **Real servers, not stubs.** Code that was compiled for a stand-in is thrown away when the real class appears. The rehearsal
+  uses TLS if the node does, and small buffers, so that flushes and checkpoints happen.
+- **Three, not one,** since following and the peers' sockets are much of a node's work.
+- **The clients are another process,** or their use of Netty would shape the node's compiled code.
+- **Only when clients gain.** A restarted node rehearses while most of its neighbours serve a real load, and stops when they do
+  not. After a power loss on all, no neighbour serves, so none waits. `up` and the tests never rehearse.
+- **The optimizing compiler has a niceness of 5,** which is a quarter of a core against a busy loop. That value is a judgement,
+  and was not measured alone. The JVM's `CompilerThreadPriority` did nothing without `ThreadPriorityPolicy=1`, which also
+  changes the other threads, so the node lowers the threads itself.
+
+A node was killed under the mix at 2,500/s and started again. It rehearsed for the full 45 s. In the two seconds after its
+health check passed, the cluster's p99 was 96 and 192 ms, and then 36-54, against a usual 25-55.
+
+A new cluster was offered 2,000/s by a new generator as soon as it was healthy, and again by another when that had finished. The first
+four seconds had a p99 of 522, 82, 56 and 59 ms the first time, and 399, 51, 44 and 38 the second, so the first second is mostly the
+generator's own. An earlier run at 2,500/s, when the machine was busier, had 260-850 ms for four seconds.
+
+## Idling
+
+An idle node had 25-26 threads, and its loop woke 152 times a second, for 2.6% of a core. Chores now fall on shared moments, rare work no
+longer starts the virtual threads' carriers, and workers end after 3 s. That left 21 threads, and a loop that woke 119 times for 1.5%.
+The other threads took 0.5%, apart from the optimizing compiler, which was still at 2.5% half a minute after the load. The goals of 20 threads
+and 1% were missed. Thirteen threads are the JVM's. Heartbeats every 50 ms, which a quick failover needs, are probably most of the wake-ups. Putting the links'
+own ticks on the shared moments made one simulated failover take 196 ms where 150 are allowed, so they were left alone.
+
+## What is left
+
+- On a core that it shares, a rehearsal runs into its limit of 45 s with compiling still to do.
+- A rehearsing node may be handed its shards, since its compilers can look calm. The p99 was about twice the usual for some
+  seconds of such a rehearsal.
+- Three nodes never forward through a neighbour, so that code stays cold.
+
+## Wrong guesses
+
+- I stopped the first rehearsals when the compilers had rested for 1.5 s. They stopped after 9-24 s with most of the work undone:
+  the JVM counts a compilation only when it ends, and a starved load gives the compiler nothing to do. A rehearsal now also
+  needs 5,000 log entries.
+- I expected 25 s to be enough. The first ten go on loading classes and on the quick compiler.
+- I took the compiler for the reason that a start took 13 s. Up to ten of those were `AlwaysPreTouch`: see
+  [the collector](collector.md#touching-the-heap-in-the-background).
