@@ -10,7 +10,7 @@ real cluster meets few such orders in a minute, and cannot replay one.
 | option | covers | why not |
 |---|---|---|
 | A model checker on a model of the protocol | Every order, within small bounds | It shaped the design, but it checks the model and not the code |
-| The whole node in simulation | Everything | The consensus library has its own threads and clocks |
+| The whole node in simulation | Everything | The consensus library has its own threads and clocks. [It came later](whole-node-simulation.md) |
 | **Real shards and gateways over a modelled log, network and clock** | The ledger and all that crosses shards | Chosen. Consensus and storage have their own fault tests, and `payledger chaos` joins them |
 
 The journals are the oracle: the simulation reads each commit as it happens, so it knows every account's true balance at

@@ -1,0 +1,101 @@
+# Simulating whole nodes
+
+## Problem
+
+0.3.0 passed a million seeds of the [ledger's simulation](simulation.md), and still lost data. That simulation reached 27% of a node. The
+rebuilt node has no thread, clock or disk of its own, so all of it can now run in one. What remained to choose was who judges a history, and where the
+callers enter.
+
+## Options
+
+| The judge | For | Against |
+|---|---|---|
+| The ledger simulation's `Truth` | Knows the exact order of commits | Reads shards' stores and uses the product's types, so `chaos` could never share it |
+| A new model | Could be shaped freely | A third copy of the rules |
+| **The fault test's checker** | Shares no code with the product, and needs only what callers saw | Bounds are looser, since it knows only windows of time. It has no expiry of keys, and allows no loss |
+
+The fault test's stories and readers came with it: they now drive a `Caller` that is HTTP or simulated. `Truth` stays. It is part of the `ledger`
+module's own tests, which cannot depend on `tools`, and it runs windows and retentions of a second that the checker would reject. So there are still two
+judges, and not one.
+
+Callers enter at the `Gateway`, through an adapter that gives the API's statuses and fields. Entering at HTTP would cover more, but that layer reads
+the real clock and uses Netty's loop. The audit has its own threads. Both are left out, and so is the Java client.
+
+## What it found
+
+All four bugs are in recovery, and none of the first 1,000 seeds met one. Three came within minutes of adding forced quorums that lose writes while the
+cluster is changing. None gave a wrong answer.
+
+| Bug | Seen in | Fix |
+|---|---|---|
+| A shard that was forced before it had slots had no janitor. It stayed in doubt, and refused its first move for ever | 2 of 40 seeds with such a loss | Janitors go by the slots as they will be after the present move. So mending also asks the move's target |
+| While any node was joining a shard, the members that a forced quorum had dropped were not taken back. A new shard never finished its founding | 1 of the same 40 | They are added first |
+| Shard 0 is forced, and the lost nodes return with a map from the overruled history, of the same or a higher version. Nodes disagreed for good. Once, **the survivor deleted its replica while it was the shard's only voter**, apparently because the dead map said that it had moved | 3 of several hundred | The leader of shard 0 raises the version by a billion for each forced quorum. 350 such seeds then passed |
+| A file rots before its checkpoint is taken, and so matches the manifest. The replica tried it again for ever and never voted. After a power loss the other two waited for it | Seed 1172 | Damage that the store finds in a checkpoint on the second try is treated like a failed checksum |
+
+It also showed that over half of the seeds read the disk on a loop, just after fetching ahead was written. After fixes in the store and the shard, 3 of 30 do.
+
+Two things remain, by reading and by one seed:
+
+- A replica that is forced after the latest map has dropped it would still be deleted. The map's version is raised about 100 ms after the force, and a lost
+  node that returns sooner can still win.
+- Draining a node that is down removes its vote before its successor joins. If one of the two remaining voters then loses its disk, the shard
+  needs a forced quorum, even though the drained node has come back. Nothing is lost. We left the product as it is, and the simulation no longer empties a disk then.
+
+Two failures were the test's own: it took a leader that had not yet noticed its loss for a forced one, and it compared states by an index that is published a
+turn late. One was the model's. After the clocks leapt by just over a second, it refused a capture that came within the hold's life in real time.
+
+## Can it fail?
+
+Each bug was planted alone, on the simulation as it stood then. The figure is how many seeds ran up to the first failure. A star means that only the seeds whose
+turn includes the relevant fault were run, which is one in 32 or 34 (one in 101 for keys), and the failing seed was checked to pass without the bug. The simulation's author chose the bugs, and had written none of the product.
+
+| Planted bug | Seeds | Planted bug | Seeds |
+|---|---|---|---|
+| 0.3.0's overdraft: any grant proves solvency | 25 | A read needs no quorum | 8 |
+| A caller's refund is evidence of success | 1 | Half of the voters are a quorum | 3 |
+| A refund and its notice are not paired | 1 | A follower acknowledges before its sync | 1 |
+| A dispute that is won and lost is no exception | 6 | A leader counts itself before its sync | 3 |
+| An exception that no longer holds stays | 19 | Any disk is trusted | 32* |
+| A jump of the clocks ages a hold | 17* | A disk is trusted without a witness | 32* |
+| A jump of a year is followed | 5* | A stale order forces a quorum | 1* |
+| A debit ignores debt | 3 | Peers agree to rival orders | 7* |
+| A home refuses without asking its parts | 2 | A copy of a node is believed | 3* |
+| A refusal is not recorded | 1 | An I/O error counts as damage | 7* |
+| A result is not recorded | 1 | The store is not put back to the checkpoint | 3 |
+| Bodies are not compared | 2 | The count of parked keys is lost at a restart | 3* |
+| Every replay claims to be the first answer | 1 | Nothing is mended after a forced quorum | 15* |
+| Keys live half as long | 1* | No fsync of the log | 2 |
+| A transfer is reversed twice | 4 | No sync of a new segment's name | 2 |
+| A payment drops its parked facts | 1 | No sync of a reused segment's name | 1 |
+| A move drops parked facts | 30 | No sync of a checkpoint's rename | 1 |
+| A move drops the claims made during it | 8* | No fsync of a copied file | 4 |
+| A move loses the credit limit | 30 | No fsync of a run | 1 |
+| A snapshot takes the gateway's old time | 3 | A small file is replaced without its fsync | 1 |
+| A statement skips rows of the same time | 4 | The same, without the sync of its name | 1 |
+| | | No sync of a new directory's name | 1 |
+
+These 26 were missed:
+
+| Planted bug | Seeds tried | Why, as far as we know |
+|---|---|---|
+| An expired hold that is not yet swept still holds | 96 | The model cannot date a refusal in ledger time |
+| Freezing a part checks neither epoch nor counters | 96 | It needs a rare race |
+| The witness's age is ignored | 60* | Few runs last long enough to have a machine image that is 6 s old. The simulation of consensus catches it |
+| Another node's disk is accepted | 48* | An unsure replica catches up anyway |
+| All drafts of checkpoints share a name | 48* | Work on a worker runs whole |
+| A jump of the clocks ages keys | 60* | The jumps that are followed are shorter than the retention |
+| 20 other syncs: 9 in `ReplicaDirectory`, 4 in `StoreDirectory`, 3 in `Checkpoints`, 2 in `SegmentFiles`, and one each in `Log` and `Download` | 40 each | Most are repeated by another sync, or matter only if a kill at one exact step is followed by a power loss. We did not prove that of each |
+
+Of 0.3.0's other faults below `server`, we did not plant the closed exception that hid a later one, the unknown command tag, the rotten backup, or anything that follows
+a restore. No story closes an exception, forges a frame or takes a backup.
+
+## Wrong guesses
+
+- **That power losses would find a late sync.** Acknowledging before the sync survived 96 seeds, on a follower and on a leader, since the power must fail on
+  the right machines within a millisecond. Now the simulation asks a twin of each disk what it would hold, as the leader applies an entry. Those two bugs take 1 and 3 seeds.
+- **That random traffic would meet a move of slots.** A move begins seconds after its command and is soon over, so both bugs of moves that lose data survived 96 seeds.
+  The operator now often waits for the change to begin, and traffic and the next fault start then.
+- **That more seeds would find the bugs.** New kinds of accident found three of the four.
+- **That a seed would take a tenth of a second.** It takes about one second of a core, and the profile is flat: the nodes' real work, checkpoints and JSON. A million seeds would take
+  about 280 core-hours, and **we did not run them**.
