@@ -117,7 +117,12 @@ a cold node that refuses stays cold. One cold cluster was offered 130,000 single
 
 The node was warming throughout, but each step from spare time to the strict eighth gained, and neither step back did. The strict
 eighth stays, which reverses a choice above that was measured on warm nodes. Its price is that most of a flood then gets no
-answer in time rather than a 429. The goals for three and ten times the peak have not been shown with it.
+answer in time rather than a 429.
+
+With that rule, a warm cluster served 60,000 single payments a second at a p99 of 42-65 ms, and was not tried higher. Offered
+150,000 it served 54,000-73,000, and its p99 was back to 45 ms in the fourth second after the flood, so the goal of one second is
+missed. In a run beside a test suite it fell from 30,000 to 9,000-18,000 for 25 s, and then served 23,000-43,000 of 500,000.
+Whether the other work alone caused that fall, or latency over the horizon also shrank the room, was not found out.
 
 **Scans.** `export balances` beside 10,000 single payments a second raised their p99 from 14-25 ms to 45-80 ms. A loop that serves
 writes now runs one page of balances at a time, and rests for four times as long as the page took. The p99 then went from 21-32 ms
