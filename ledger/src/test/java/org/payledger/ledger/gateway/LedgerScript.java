@@ -64,7 +64,7 @@ abstract class LedgerScript {
     }
 
     Outcome<Recorded> submit(String key, Order order) {
-        return world.await(gateway.submit(key, order));
+        return world.linked(world.await(gateway.submit(key, order)));
     }
 
     Outcome<Recorded> submit(Order order) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -78,8 +80,11 @@ final class ClaimRowTest {
     }
 
     private void assertStepTwoIsAReplay() {
+        var stored = new Recorded(0, paid.position(), Transaction.CODEC.decode(store.read(paid.position())));
+        assertThat(paid.recorded(0, KEY.prefix(), PAYMENT)).usingRecursiveComparison()
+                .ignoringFields("transaction.entries.back").isEqualTo(stored);
         assertThat(write(new Command.Execute(KEY, paid.time(), PAYMENT, List.of(), List.of())))
-                .isEqualTo(new Reply.Posted(paid.recorded(0, KEY.prefix(), PAYMENT), true));
+                .isEqualTo(new Reply.Posted(stored, true));
     }
 
     private void giveTheSlotAway() {

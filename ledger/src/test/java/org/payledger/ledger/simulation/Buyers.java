@@ -142,7 +142,8 @@ final class Buyers {
     }
 
     private void send(Sent body) {
-        clients.call(gateway -> gateway.submit(body.key, body.order), answer -> {
+        clients.call(gateway -> gateway.submit(body.key, body.order), given -> {
+            Outcome<Recorded> answer = world.linked(given);
             body.answers.add(answer);
             if (answer instanceof Outcome.Applied<Recorded>(Recorded recorded, _)) {
                 assertThat(truth.steps).as("acknowledged").anyMatch(step -> step.recorded().equals(recorded));

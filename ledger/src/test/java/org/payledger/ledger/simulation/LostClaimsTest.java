@@ -145,7 +145,7 @@ final class LostClaimsTest {
     }
 
     private TransactionId submit(String key, Order order) {
-        Recorded recorded = ((Outcome.Applied<Recorded>) world.await(gateway.submit(key, order))).value();
+        Recorded recorded = ((Outcome.Applied<Recorded>) world.linked(world.await(gateway.submit(key, order)))).value();
         assertThat(recorded.shard()).isEqualTo(SURVIVOR);
         done.put(key, new Done(order, recorded));
         return recorded.id();

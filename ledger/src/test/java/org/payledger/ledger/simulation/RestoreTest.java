@@ -141,6 +141,6 @@ final class RestoreTest {
     }
 
     private Recorded applied(String key, Order order) {
-        return ((Outcome.Applied<Recorded>) world.await(gateway.submit(key, order))).value();
+        return ((Outcome.Applied<Recorded>) world.linked(world.await(gateway.submit(key, order)))).value();
     }
 }

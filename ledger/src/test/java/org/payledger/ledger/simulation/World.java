@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
@@ -132,6 +135,20 @@ public final class World {
         return future.join();
     }
 
+    /**
+     * The first answer to a payment lacks its entries' links. This checks the rest of it against the journal and fills them in,
+     * so that it can be compared exactly with replays and listings. Any other answer is returned as it is.
+     */
+    public Outcome<Recorded> linked(Outcome<Recorded> answer) {
+        if (!(answer instanceof Outcome.Applied<Recorded>(Recorded first, boolean replayed)) || replayed
+                || !(first.cause() instanceof Cause.Payment)) {
+            return answer;
+        }
+        Transaction stored = Transaction.CODEC.decode(store(first.shard()).read(first.position()));
+        assertThat(first.transaction()).as("a first answer").isIn(stored, withoutLinks(stored));
+        return new Outcome.Applied<>(new Recorded(first.shard(), first.position(), stored), false);
+    }
+
     /** Sends one command as a gateway would that has seen no shard's clock. */
     Reply send(int shard, Command command) {
         Encoder out = new Encoder(64);
@@ -192,6 +209,12 @@ public final class World {
 
     public void setReachable(int shard, boolean reachable) {
         shards.get(shard).reachable = reachable;
+    }
+
+    private static Transaction withoutLinks(Transaction stored) {
+        List<Entry> entries = stored.entries().stream()
+                .map(entry -> new Entry(entry.account(), entry.currency(), entry.amount(), 0)).toList();
+        return new Transaction(stored.time(), stored.cause(), entries, stored.keyPrefix());
     }
 
     private void transmit(Runnable arrival) {
