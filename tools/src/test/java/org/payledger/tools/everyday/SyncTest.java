@@ -25,6 +25,8 @@ import org.payledger.tools.cluster.TestCluster;
 @ExtendWith(SharedCluster.class)
 @ResourceLock("the shared cluster")
 class SyncTest {
+    private static final String SYNC_EVENT = "jdk.FileForce";
+
     @TempDir
     private Path dir;
 
@@ -32,12 +34,15 @@ class SyncTest {
     private List<String> syncedBy(Executable work) throws Throwable {
         Path events = dir.resolve("events.jfr");
         try (var recording = new Recording()) {
-            recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            recording.enable(SYNC_EVENT).withThreshold(Duration.ZERO);
             recording.start();
             work.execute();
             recording.dump(events);
         }
-        return RecordingFile.readAllEvents(events).stream().sorted(Comparator.comparing(RecordedEvent::getStartTime))
+        // A dump also holds the events that any other recording in this JVM has asked for.
+        return RecordingFile.readAllEvents(events).stream()
+                .filter(event -> event.getEventType().getName().equals(SYNC_EVENT))
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
                 .map(event -> event.getString("path")).filter(Objects::nonNull)
                 .filter(path -> path.startsWith(dir.toString()))
                 .map(path -> path.replaceFirst("/\\.draft[0-9]+", "")).toList();
