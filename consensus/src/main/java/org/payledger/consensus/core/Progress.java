@@ -34,6 +34,8 @@ final class Progress {
     /** The entry after which sending last began, and the first round that was sent since. */
     private long resumedAfter;
     private long resumedInRound;
+    /** Whether it has got past the checkpoint that it was offered, whose files are then no longer kept for it. */
+    private boolean pastOffer;
     private boolean loading;
     private List<Entry> loaded = List.of();
 
@@ -68,6 +70,7 @@ final class Progress {
         match = Math.max(match, ack.match());
         next = Math.max(next, match + 1);
         if (match >= log.checkpoint().index()) offered = null;
+        pastOffer |= offered != null && match > offered.index();
     }
 
     void rejected(Message.Reject reject, long nextRound) {
@@ -105,9 +108,10 @@ final class Progress {
             return;
         }
         // A copy that has begun may go on for as long as the log reaches back to it.
-        boolean stands = offered != null && offered.index() >= log.base().index()
+        boolean stands = offered != null && !pastOffer && offered.index() >= log.base().index()
                 && wasHeardWithin(Leader.COPY_SILENCE_NANOS);
         offered = stands ? offered : log.checkpoint();
+        pastOffer = false;
         send(inRound, new Message.Offer(raft.term(), inRound, Objects.requireNonNull(offered)));
     }
 

@@ -14,6 +14,7 @@ import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.core.Ready;
+import org.payledger.consensus.core.Trust;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
 import org.payledger.consensus.migration.EarlierFiles;
@@ -78,7 +79,9 @@ final class Run<A> {
     void handle(Runnable input) {
         jobs.guard(() -> {
             readClock();
+            boolean wasSure = raft.trust() == Trust.SURE;
             input.run();
+            if (wasSure && raft.trust() != Trust.SURE) site.witness().revoke();
             noteRole();
             deferWork();
         });

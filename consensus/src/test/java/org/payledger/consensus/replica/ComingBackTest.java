@@ -14,7 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.core.Trust;
+import org.payledger.consensus.core.Voice;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
 import org.payledger.storage.files.Disk;
@@ -136,6 +140,23 @@ class ComingBackTest {
         group.kill(rebooted);
         group.start(rebooted);
         group.runFor(2_500);
+        group.assertNoLeader();
+    }
+
+    @Test
+    void aLeaderThatLearnsThatItHasForgottenIsNotMadeSureByARestart() {
+        int leader = group.leader();
+        List<Integer> followers = group.followers();
+        group.runFor(1_000);
+        Raft raft = Objects.requireNonNull(group.raft(leader));
+        var ofUnsentEntry = new Message.Ack(raft.term(), 1, new Voice(Trust.SURE, 1), raft.log().last().index() + 1);
+        group.node(followers.getFirst()).replica().site.send(leader, Lineage.FIRST, ofUnsentEntry);
+        group.await("doubt", () -> raft.trust() == Trust.UNSURE);
+        followers.forEach(group::kill);
+        group.runFor(1_000);
+        group.kill(leader);
+        group.start(leader);
+        group.start(followers.getFirst());
         group.assertNoLeader();
     }
 

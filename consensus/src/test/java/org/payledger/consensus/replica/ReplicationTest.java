@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +204,42 @@ class ReplicationTest {
         group.awaitAgreement();
         assertThat(group.bulkRequests).isBetween(2, 6);
         assertThat(Files.exists(group.directory(group.leader()).log().resolve("000000000001.log"))).isFalse();
+    }
+
+    @Test
+    void aLaggardThatLosesItsDiskJustAfterACopyIsOfferedACheckpointThatStillExists() {
+        Group group = new Group(1, 3);
+        group.checkpointLogBytes = 64 << 20;
+        group.startAll();
+        group.awaitAgreement();
+        int leader = group.leader();
+        int laggard = group.followers().getFirst();
+        group.kill(laggard);
+        group.runFor(2_000);
+        for (int round = 0; round < 2; round++) {
+            group.write(3);
+            group.await(group.replica(leader).checkpoint());
+        }
+        long copied = group.status(leader).appliedIndex();
+        group.runFor(100);
+        // It copies that checkpoint, and then gets only the first of the entries that lead to the next.
+        group.lost = letter -> letter.to() == laggard && letter.message() instanceof Message.Append append
+                && append.previous().index() > copied;
+        group.await(group.propose(leader, 400_000));
+        group.await(group.propose(leader, 400_000));
+        Predicate<Group.Letter> later = group.lost;
+        group.lost = letter -> letter.message() instanceof Message.Offer;
+        group.start(laggard);
+        group.runFor(500);
+        group.await(group.replica(leader).checkpoint());
+        group.lost = later;
+        group.await("the copy", () -> group.status(laggard).appliedIndex() > copied);
+        group.runFor(500);
+        group.kill(laggard);
+        group.machine(laggard).disk().erase();
+        group.lost = _ -> false;
+        group.start(laggard);
+        group.awaitAgreement();
     }
 
     @Test
