@@ -51,6 +51,21 @@ A new cluster was offered 2,000/s by a new generator as soon as it was healthy, 
 four seconds had a p99 of 522, 82, 56 and 59 ms the first time, and 399, 51, 44 and 38 the second, so the first second is mostly the
 generator's own. An earlier run at 2,500/s, when the machine was busier, had 260-850 ms for four seconds.
 
+## Compiling less
+
+Batched payments flat out on three one-core nodes with no rehearsal, for 45 s, of which the last 20 were measured.
+
+| inlining | optimizing compiler's CPU on one node, s | CPU a payment, µs | collections for a million payments |
+|---|---|---|---|
+| **`FreqInlineSize=120`, `InlineSmallCode=1000`** | 21.0, 16.8, 19.4 | 35.1, 26.5, 27.8 | 20, in the first run |
+| 120 and 500 | 7.7, 11.3 | 18.7, 29.8 | 23, in the first run |
+| 60 and 600 | 8.1 | 34.8 | 38 |
+| The same, with no on-stack replacement | 7.1 | 29.2 | 37 |
+
+Lower limits halve the compiler's work. But the machine was plainly faster during the run at 18.7, and the only run that lay between two
+with the present limits cost a tenth more. A node warms up once and pays for its inlining for ever, so the limits stay until
+quieter machines show otherwise.
+
 ## Idling
 
 An idle node had 25-26 threads, and its loop woke 152 times a second, for 2.6% of a core. Chores now fall on shared moments, rare work no
