@@ -76,10 +76,7 @@ final class Link {
         unsentBytes += message.size();
         if (outbox.isEmpty() && connection != null) loop.defer(Stage.SEND, flush);
         outbox.add(message);
-        if (!awaiting && !message.isAnswer()) {
-            awaiting = true;
-            endpoint.watch(this);
-        }
+        if (!message.isAnswer()) await();
         return null;
     }
 
@@ -112,6 +109,11 @@ final class Link {
         if (silentTicks == TICKS_TO_PING) send(Message.PING);
         if (silentTicks >= TICKS_TO_REPLACE) lose(unreachable("it is silent"));
         return true;
+    }
+
+    private void await() {
+        if (!awaiting) endpoint.watch(this);
+        awaiting = true;
     }
 
     private @Nullable Connection connection() {
@@ -190,6 +192,8 @@ final class Link {
         forgetOtherProcess(connection);
         // An earlier one stays open, since a peer with more loops than this node makes several.
         accepted = connection;
+        // The peer may have dialled because it has given up the connection that this end still writes to.
+        if (!connection.equals(connection())) await();
         opened(connection);
     }
 
@@ -267,6 +271,8 @@ final class Link {
         @Override
         public void heard() {
             usedNanos = loop.nanoTime();
+            // What comes by another connection does not show that the one which this end writes to still works.
+            if (!connection.equals(connection())) return;
             awaiting = false;
             silentTicks = 0;
             suspect = false;

@@ -83,6 +83,11 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** Silences every open connection for good and tells neither end, as a firewall does that has lost its table. */
+    public void forgetConnections() {
+        open.clear();
+    }
+
     /** How many times a machine has written to a connection. */
     public long writesOf(int machine) {
         return writes.getOrDefault(machine, 0L);
