@@ -29,6 +29,7 @@ public final class NettyLoop implements Loop {
     private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
     /** Tasks that keep making more must not hold up the sockets and the stages. */
     private static final long TASKS_NANOS = MILLISECONDS.toNanos(10);
+    private static final long THREAD_RETRY_NANOS = MILLISECONDS.toNanos(100);
     private static final long UNTIL_WOKEN = 0;
     private static final long NO_WAIT = -1;
 
@@ -94,7 +95,7 @@ public final class NettyLoop implements Loop {
     public <T> CompletableFuture<T> offload(Workers workers, Callable<T> work) {
         var result = new CompletableFuture<T>();
         if (workers == Workers.URGENT && isCurrent()) budget.spendOnDisk(nanoTime());
-        pools.execute(workers, () -> {
+        startWhenPossible(workers, () -> {
             try {
                 T value = work.call();
                 execute(() -> result.complete(value));
@@ -131,6 +132,16 @@ public final class NettyLoop implements Loop {
 
     PacketBudget budget() {
         return budget;
+    }
+
+    /** A limit on threads does not end the process as a full heap does, and no caller could go on without its work. */
+    private void startWhenPossible(Workers workers, Runnable work) {
+        try {
+            pools.execute(workers, work);
+        } catch (OutOfMemoryError e) {
+            LOG.warn("Work is waiting for a thread: {}", e.getMessage());
+            schedule(THREAD_RETRY_NANOS, () -> startWhenPossible(workers, work));
+        }
     }
 
     private void run() {

@@ -14,12 +14,17 @@ import org.payledger.runtime.Loops;
 
 /** Starts a node's loops and their workers, and stops them. */
 public final class NettyLoops implements AutoCloseable {
-    private final WorkerPools pools = new WorkerPools();
+    private final WorkerPools pools;
     private final List<NettyLoop> all = new ArrayList<>();
     private final EventLoopGroup group;
 
     /** @param perWrite what each write to a peer takes from its loop's {@link PacketBudget} */
     public NettyLoops(int count, Duration perWrite) {
+        this(count, perWrite, new WorkerPools());
+    }
+
+    NettyLoops(int count, Duration perWrite, WorkerPools pools) {
+        this.pools = pools;
         group = new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {

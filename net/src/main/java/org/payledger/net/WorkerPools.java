@@ -16,8 +16,17 @@ import org.payledger.runtime.LowPriority;
 final class WorkerPools implements AutoCloseable {
     private static final long IDLE_SECONDS = 3;
 
-    private final ExecutorService urgent = onDemand(Thread.ofPlatform().name("disk-", 0).daemon().factory());
-    private final ExecutorService background = onDemand(LowPriority.threads("background-"));
+    private final ExecutorService urgent;
+    private final ExecutorService background;
+
+    WorkerPools() {
+        this(Thread.ofPlatform().name("disk-", 0).daemon().factory(), LowPriority.threads("background-"));
+    }
+
+    WorkerPools(ThreadFactory urgentThreads, ThreadFactory backgroundThreads) {
+        urgent = onDemand(urgentThreads);
+        background = onDemand(backgroundThreads);
+    }
 
     private static ExecutorService onDemand(ThreadFactory threads) {
         return new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(),

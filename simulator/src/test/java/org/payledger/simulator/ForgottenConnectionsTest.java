@@ -18,7 +18,8 @@ class ForgottenConnectionsTest {
     @CsvSource({"0, 1, CONTROL", "1, 0, CONTROL", "0, 1, BULK", "1, 0, BULK"})
     void aNodeThatOnlyAnswersIsHeardAgainWithinSeconds(int from, int to, Lane lane) {
         Network caller = simulation.machine(from).start(1).network();
-        simulation.machine(to).start(1).network().serve(Service.SHARD, (_, request, responder) -> responder.reply(request));
+        simulation.machine(to).start(1).network().serve(Service.SHARD,
+                (_, request, responder) -> responder.reply(request));
         assertThat(isAnswered(caller, to, lane)).isTrue();
         simulation.network().forgetConnections();
         for (int second = 0; second < 6; second++)
