@@ -3,6 +3,7 @@ package org.payledger.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +22,8 @@ final class Endpoint {
     static final int LOOP_BITS = 8;
     /** A larger call or answer fills packets by itself, and would hold up heartbeats. */
     private static final int BULK_BYTES = 256 << 10;
+    private static final long WARNING_MILLIS = 1_000;
+    private static final long WARNING_GAP_NANOS = MILLISECONDS.toNanos(WARNING_MILLIS);
     private static final int MAX_CALLS = 65_536;
     private static final long MAX_UNSENT_BYTES = 128L << 20;
     /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
@@ -64,6 +67,7 @@ final class Endpoint {
     private final Inquiries inquiries;
     private long lastId;
     private long unsentBytes;
+    private long nextWarningNanos;
     private boolean ticking;
 
     /** @param firstId differs between processes, so that an answer to an earlier one is not taken for this one's */
@@ -72,6 +76,7 @@ final class Endpoint {
         this.index = index;
         this.loop = loop;
         inquiries = new Inquiries(this, loop);
+        nextWarningNanos = loop.nanoTime();
         lastId = firstId << LOOP_BITS | index;
     }
 
@@ -166,6 +171,21 @@ final class Endpoint {
 
     void release(long bytes) {
         unsentBytes -= bytes;
+    }
+
+    /** Tells the other nodes that route through a silent one. It does so seldom, as a slow cluster is all silence. */
+    void warnUsersOf(int node) {
+        if (loop.nanoTime() - nextWarningNanos < 0) return;
+        nextWarningNanos = loop.nanoTime() + WARNING_GAP_NANOS;
+        byte[] warning = ByteBuffer.allocate(Integer.BYTES).putInt(node).array();
+        for (int user : mesh.grid().usersOf(node)) {
+            call(user, Service.SUSPICION, Lane.ROUTED, warning, WARNING_MILLIS, new CompletableFuture<>());
+        }
+    }
+
+    void heedWarning(byte[] warning) {
+        int node = ByteBuffer.wrap(warning).getInt();
+        if (node != self()) link(node, false).heedWarning();
     }
 
     /** Gives a link ticks until it awaits nothing, so that a quiet node sets no timers. */

@@ -1,5 +1,6 @@
 package org.payledger.net;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -70,6 +71,19 @@ public final class Grid {
             if (aside != from && aside < nodeAt.length && well.test(nodeAt[aside])) return nodeAt[aside];
         }
         return message.to();
+    }
+
+    /** The nodes that may pass calls on through a node. There are none in a single line. */
+    List<Integer> usersOf(int node) {
+        List<Integer> users = new ArrayList<>();
+        int place = placeOf(node);
+        for (int dimension = 0; place != NOWHERE && sides.length > 1 && dimension < sides.length; dimension++) {
+            for (int coordinate = 0; coordinate < sides[dimension]; coordinate++) {
+                int other = moved(place, dimension, coordinate);
+                if (other != place && other < nodeAt.length) users.add(nodeAt[other]);
+            }
+        }
+        return users;
     }
 
     private int placeOf(int node) {

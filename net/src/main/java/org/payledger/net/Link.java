@@ -52,6 +52,8 @@ final class Link {
     private boolean awaiting;
     private int silentTicks;
     private boolean suspect;
+    /** Whether another node has said that the peer is silent, so that this one need not say so again. */
+    private boolean warned;
 
     Link(Endpoint endpoint, int node, boolean bulk) {
         this.endpoint = endpoint;
@@ -86,6 +88,12 @@ final class Link {
         return !suspect;
     }
 
+    /** Finds out for itself whether the peer is silent, before a call has to. */
+    void heedWarning() {
+        warned = true;
+        if (!awaiting) send(Message.PING);
+    }
+
     /** Whether the latest dial failed. */
     boolean isDown() {
         return failedDial != null;
@@ -104,7 +112,7 @@ final class Link {
     boolean tick() {
         if (!awaiting) return false;
         silentTicks++;
-        if (silentTicks >= TICKS_TO_SUSPECT) suspect = true;
+        if (silentTicks >= TICKS_TO_SUSPECT) suspect();
         if (connection() == null) return true;
         if (silentTicks == TICKS_TO_PING) send(Message.PING);
         if (silentTicks >= TICKS_TO_REPLACE) lose(unreachable("it is silent"));
@@ -118,6 +126,11 @@ final class Link {
 
     private @Nullable Connection connection() {
         return accepted != null && (dialled == null || node < endpoint.self()) ? accepted : dialled;
+    }
+
+    private void suspect() {
+        if (!suspect && !bulk && !warned) loop.execute(() -> endpoint.warnUsersOf(node));
+        suspect = true;
     }
 
     private void flush() {
@@ -215,7 +228,7 @@ final class Link {
     private void missed(Throwable failure) {
         endpoint.complain(node, failure);
         if (connection() != null) return;
-        suspect = true;
+        suspect();
         failedNanos = loop.nanoTime();
         failedDial = unreachable(failure.getMessage());
         List<Message> stranded = outbox.stream().filter(Message::isRoutedRequest).toList();
@@ -276,6 +289,7 @@ final class Link {
             awaiting = false;
             silentTicks = 0;
             suspect = false;
+            warned = false;
         }
 
         @Override

@@ -30,6 +30,10 @@ public final class Mesh implements Network, Sockets.Acceptor {
         endpoints = IntStream.range(0, loops.all().size())
                 .mapToObj(index -> new Endpoint(this, index, loops.all().get(index), process)).toList();
         serve(Service.INQUIRY, (_, ids, responder) -> responder.reply(routedRequests.declareLost(ids)));
+        serve(Service.SUSPICION, (_, warning, responder) -> {
+            endpoints.forEach(endpoint -> endpoint.loop().enter(() -> endpoint.heedWarning(warning)));
+            responder.reply(new byte[0]);
+        });
     }
 
     @Override

@@ -15,5 +15,7 @@ public enum Service {
     /** Reads of widely split accounts. */
     SWEEP,
     /** The network's own questions about calls that may have been lost. */
-    INQUIRY
+    INQUIRY,
+    /** The network's own word that a node has fallen silent. */
+    SUSPICION
 }

@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
     private final Set<End> open = new LinkedHashSet<>();
     private final Map<Integer, Long> writes = new HashMap<>();
     private Predicate<Message> lost = _ -> false;
+    private boolean steady;
     private long delayNanos = MILLISECONDS.toNanos(1) / 2;
 
     SimulatedNetwork(Scheduler scheduler, IntFunction<Machine> machines) {
@@ -72,6 +73,13 @@ public final class SimulatedNetwork {
     /** Sets the typical time from a write to its arrival. */
     public void setDelay(Duration typical) {
         delayNanos = typical.toNanos();
+        steady = false;
+    }
+
+    /** Makes every write take the same time, with none of the usual stalls. */
+    public void setSteadyDelay(Duration delay) {
+        delayNanos = delay.toNanos();
+        steady = true;
     }
 
     /** Resets every connection of a machine, and loses what is on the way. */
@@ -139,7 +147,7 @@ public final class SimulatedNetwork {
     }
 
     private long delay() {
-        return Scheduler.around(delayNanos, scheduler.random());
+        return steady ? delayNanos : Scheduler.around(delayNanos, scheduler.random());
     }
 
     /** One end of a connection, with what it has written that has yet to arrive. */

@@ -87,7 +87,7 @@ final class RoutingTest {
     @Test
     void aSlowNetworkCausesNoCopies() {
         assertThat(await(send(50, 0), ofSeconds(1))).containsExactly(0);
-        simulation.network().setDelay(ofMillis(40));
+        simulation.network().setSteadyDelay(ofMillis(60));
         for (int i = 0; i < 20; i++)
             await(send(50, 0), ofSeconds(3));
         assertThat(submitted).isEqualTo(21);
