@@ -11,12 +11,12 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Sub-accounts](sub-accounts.md) | Entries never cross shards; spending rights do |
 | [First payments](first-payments.md) | Invite the payee's part during the claim, until its home shows that to be needless |
 | [Wide reads](wide-reads.md) | Shared sweeps, with one query for each shard |
-| [A keyed refund and its notice](refund-notices.md) | Keep both, and pair them by amount when counting |
+| [A keyed refund and its notice](refund-notices.md) | Pair the set of requests with the set of notices, by amount |
 | [Moving slots](moving-slots.md) | Copy claims first, and pause only for account homes |
-| [Consensus library](consensus-library.md) | SOFAJRaft, with our own log and transport |
+| [Consensus library](consensus-library.md) | SOFAJRaft, until [our own core](own-consensus.md) replaced it |
 | [A log for each shard](log-per-shard.md) | Kept; one fsync for each node cost more CPU |
 | [Fewer packets](fewer-packets.md) | Heartbeats ride on entries, and a small leader sends at once only to a majority |
-| [Coming back](coming-back.md) | A disk that has forgotten rejoins as a new member; a new shard starts on all its nodes |
+| [Coming back](coming-back.md) | The rules before [sure and unsure](sure-and-unsure.md); a new shard still starts on all its nodes |
 | [Mending after a forced quorum](mending.md) | Parts and homes tell each other what they remember |
 | [Restarting a node](restarting.md) | Clients once it has caught up, and leadership once its code is compiled and it keeps pace |
 | [Finding leaders](finding-leaders.md) | Ask the holders, and resend only to a new leader |
@@ -25,12 +25,12 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Commands or outcomes](replicating-outcomes.md) | Commands; outcomes would save a seventh of the CPU at most |
 | [A payment's cost](payment-cost.md) | Many small cuts, and no second path for payments |
 | [The baseline](baseline.md) | The first version's figures, which later ones are measured against |
-| [Batching](batching.md) | Busy loops poll at intervals that follow the machine's load, and a busy log rests between entries |
+| [Batching](batching.md) | The heuristics that [the loop](event-loop.md) replaced |
 | [Garbage collector and compiler](collector.md) | G1, or on one core Serial with a small young generation; less inlining, unless `up` has eight cores for each node |
 | [HTTP](http.md) | Netty and streaming JSON |
-| [Overload](overload.md) | Admit half a second of work, or 50 ms while the event loop lags |
+| [Overload](overload.md) | The rules that [admission](admission.md) replaced |
 | [Backlog](backlog.md) | Contended debits share gathers and stop when abandoned; forced ones borrow without proof |
-| [Large clusters](large-clusters.md) | Relays that lead nothing, and held packets |
+| [Large clusters](large-clusters.md) | The relays that [the grid](grid.md) replaced |
 | [Healing](healing.md) | Overlapping windows of the processor's event list |
 | [Settlement](settlement.md) | Matching reports in bounded memory |
 | [Audit](audit.md) | Checking at the cost of new entries |
@@ -39,3 +39,26 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Simulation](simulation.md) | Real ledger code over a modelled world, and what it missed |
 | [Independent check](independent-check.md) | The promises, checked from outside under faults |
 | [Design review](design-review.md) | What a reader found that the tests had not |
+| [One loop for each core](event-loop.md) | Turns with stages, a budget of packets, and a simulated file system |
+| [Routing through a grid](grid.md) | One rule at every size; level with the relays, and 2.5 times our prototype |
+| [Our own consensus](own-consensus.md) | A Raft core that the loop drives, since no library can express our quorums |
+| [Sure and unsure](sure-and-unsure.md) | A replica that may have forgotten counts for no majority |
+| [Solvency](solvency.md) | What a grant proves about debt, and what an expired hold holds |
+| [A payment's totals](payment-totals.md) | A row for each refund and dispute, totals for each charge, and exceptions that follow the facts |
+| [Parked notices](parked-notices.md) | One shard decides about each |
+| [Stripe](stripe.md) | Follow the money that Stripe says it moved |
+| [Lost ids](lost-ids.md) | An id that a restore lost finds its replacement through its key |
+| [Snapshot totals](snapshot-totals.md) | Recounting stored balances while they change |
+| [Checks that can fail](checks-that-can-fail.md) | Replicas compare their rows, and files are read afresh |
+| [Revoking API keys](revoking-api-keys.md) | A short lease on the list, and restored keys that start off |
+| [Unknown outcomes](unknown-outcomes.md) | What a caller may conclude from a "no" |
+| [Admission](admission.md) | A request waits in order for room; only a lasting flood is refused early |
+| [The store on the loop](store-on-the-loop.md) | Background work in steps, ribbon filters and sealed journal segments |
+| [A flat shard](flat-shard.md) | Commands, accounts and postings in place |
+| [The front half of a payment](front-half.md) | No futures on the common path, short answers, and streams |
+| [Sharing packets](sharing-packets.md) | The client's streams of lines, in place of HTTP/2 |
+| [The audit in place](audit-in-place.md) | Checking records without decoding them |
+| [Warming up](warming-up.md) | A rehearsal on a throwaway cluster, and no ahead-of-time cache |
+| [Rolling upgrades](rolling-upgrades.md) | One cluster version, and records that gain fields |
+| [Scenarios](scenarios.md) | Scripted accidents, since random faults missed 0.3.0's losses |
+| [Simulating whole nodes](whole-node-simulation.md) | Production nodes on faulty machines, judged by the fault test's model |

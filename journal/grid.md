@@ -57,7 +57,7 @@ at 900 nodes, where the relays gave a p99 of 30-55 ms with two hops against the 
 
 A leader sent and received about as many packets as the prototype's, but its loop took 20% of a core against 6%, and the slowest
 machines then had nothing left. At this size a frame holds one call, so the fixed costs of a frame and of a single HTTP request
-count, with cold caches. The profile is flat: a fifth of the loop is the kernel switching to the tunnel after each write, and no
+count, with cold caches. The profile is flat: a fifth of the loop is the kernel switching tasks, probably to the tunnel after each write, and no
 Java method is over 2%. A payment also crosses the grid four times, where the prototype's crossed three.
 
 ## Losing a node on the way
@@ -68,7 +68,7 @@ A frame is resent only when another leader is found, so a frame that dies with a
 |---|---|
 | Answers choose their own path | Failed in the simulator. Only requests make a link expect an answer, so nobody learnt that a node which got only answers was dead |
 | Resend after a time | Doubles the bytes exactly when the cluster is slow. Not built |
-| Ask the callee by another path whether it has the call | Passed the simulator, and **failed on 96 machines**: under overload the question overtook the call, both copies ran, and each generator saw a first answer marked as a replay |
+| Ask the callee by another path whether it has the call | Passed the simulator, and **failed on 96 machines**: under overload the question overtook the call, both copies ran, and a first answer came back marked as a replay |
 | **Ask by the same path; the callee drops a call that it has declared lost, and the copy gets a new id** | Chosen. Only one copy is ever heard, and a slow path causes none |
 
 Each neighbour of a dead node found out only by losing a call to it, which at a low rate went on for seconds. The first to notice
