@@ -151,7 +151,8 @@ public record Checkpoints(Path directory) {
     /** The directories of files here, whatever state they are in. */
     List<Path> allFiles() throws IOException {
         if (!Files.isDirectory(directory)) return List.of();
-        return Disk.list(directory).stream().map(checkpoint -> checkpoint.resolve(FILES)).toList();
+        return Disk.list(directory).stream().map(checkpoint -> checkpoint.resolve(FILES)).filter(Files::isDirectory)
+                .toList();
     }
 
     /** Moves a directory of synced files in as a checkpoint. */
@@ -176,7 +177,7 @@ public record Checkpoints(Path directory) {
     }
 
     private List<Long> indexes() throws IOException {
-        if (!Files.isDirectory(directory)) return List.of();
+        if (Files.notExists(directory)) return List.of();
         return Disk.list(directory).stream().map(found -> found.getFileName().toString())
                 .filter(name -> name.matches("\\d{1,18}")).map(Long::valueOf).sorted().toList();
     }

@@ -41,7 +41,8 @@ public record StoredFile(String name, long bytes, long checksum) {
 
     boolean hasSizeIn(Path root) throws IOException {
         Path file = root.resolve(name);
-        return Files.isRegularFile(file) && Files.size(file) == bytes;
+        // A look that fails says nothing against the file, so it must throw.
+        return !Files.notExists(file) && !Files.isDirectory(file) && Files.size(file) == bytes;
     }
 
     boolean isSoundIn(Path root) throws IOException {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.consensus.core.Membership;
@@ -66,6 +68,18 @@ class DownloadTest {
             Files.write(file, bytes);
             assertThatThrownBy(() -> theirs.latest(_ -> Manifest.NONE)).isInstanceOf(Damaged.class);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoints", "checkpoints/9/files/file-0"})
+    void whatCannotBeLookedAtIsNotTakenToBeMissing(String name, @TempDir Path real) throws IOException {
+        var checkpoints = new Checkpoints(real.resolve("checkpoints"));
+        save(checkpoints, 9, "one");
+        Path path = real.resolve(name);
+        Disk.deleteTree(path);
+        // A link to itself fails each look, as a disk does while it is out of order.
+        Files.createSymbolicLink(path, path);
+        assertThatThrownBy(() -> checkpoints.latest(_ -> Manifest.NONE)).isInstanceOf(FileSystemException.class);
     }
 
     @ParameterizedTest
