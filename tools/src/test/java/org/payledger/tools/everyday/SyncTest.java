@@ -39,7 +39,7 @@ class SyncTest {
             work.execute();
             recording.dump(events);
         }
-        // A dump also holds the events that any other recording in this JVM has asked for.
+        // A dump can also hold events that were not asked for.
         return RecordingFile.readAllEvents(events).stream()
                 .filter(event -> event.getEventType().getName().equals(SYNC_EVENT))
                 .sorted(Comparator.comparing(RecordedEvent::getStartTime))
