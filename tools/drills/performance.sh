@@ -19,18 +19,17 @@ offers() { [[ $(./payledger bench --help) == *"$1"* ]]; }
 batched=(--payments-alone --batch 1000)
 if offers --minimal; then batched+=(--minimal); fi
 rows=("$@")
-((${#rows[@]})) || rows=(flat mix sale client kill)
+((${#rows[@]})) || rows=(flat mix client kill)
 
 for row in "${rows[@]}"; do
   echo "# $row"
   case $row in
-    flat) bench "${batched[@]}" --flat-out --warm-up 8 --seconds 12 ;;
-    # The first step compiles the code.
-    mix) bench --rate 40000,50000,70000,100000,150000 --warm-up 2 --seconds 9 ;;
-    sale) bench --rate 25000 --flash-sale 6000 --warm-up 6 --seconds 10 ;;
-    client) if offers --client; then bench --client --rate 100000,200000,400000 --warm-up 3 --seconds 5; fi ;;
+    flat) bench "${batched[@]}" --flat-out --warm-up 8 --seconds 10 ;;
+    # The first step compiles the code, and the flash sale falls in the last.
+    mix) bench --rate 40000,50000,70000,100000,150000,25000 --flash-sale 6000 --warm-up 2 --seconds 8 ;;
+    client) if offers --client; then bench --client --rate 100000,200000,400000 --warm-up 3 --seconds 4; fi ;;
     kill)
-      bench --rate 25000 --customers 100000 --warm-up 4 --seconds 5 2>&1 | while read -r line; do
+      bench --rate 25000 --customers 100000 --warm-up 4 --seconds 4 2>&1 | while read -r line; do
         if [[ $line == "2 s "* ]]; then kill -9 "$(cat "$dir/node-0/pid")"; fi
         echo "$line"
       done
