@@ -23,22 +23,23 @@ the real clock and uses Netty's loop. The audit has its own threads. Both are le
 
 ## What it found
 
-All four bugs are in recovery, and none of the first 1,000 seeds met one. Three came within minutes of adding forced quorums that lose writes while the
-cluster is changing. None gave a wrong answer.
+All five bugs are in recovery, and none of the first 1,000 seeds met one. Four came from adding forced quorums that lose writes while the
+cluster is changing. Two could destroy a shard.
 
 | Bug | Seen in | Fix |
 |---|---|---|
 | A shard that was forced before it had slots had no janitor. It stayed in doubt, and refused its first move for ever | 2 of 40 seeds with such a loss | Janitors go by the slots as they will be after the present move. So mending also asks the move's target |
 | While any node was joining a shard, the members that a forced quorum had dropped were not taken back. A new shard never finished its founding | 1 of the same 40 | They are added first |
 | Shard 0 is forced, and the lost nodes return with a map from the overruled history, of the same or a higher version. Nodes disagreed for good. Once, **the survivor deleted its replica while it was the shard's only voter**, apparently because the dead map said that it had moved | 3 of several hundred | The leader of shard 0 raises the version by a billion for each forced quorum. 350 such seeds then passed |
+| A survivor is forced after the map has let it go. **It deleted the only copy**, as the map said. We had seen this by reading, and dismissed it as implausible | Seed 21521 | A sole forced voter is kept, and its first step is to list itself in the map |
 | A file rots before its checkpoint is taken, and so matches the manifest. The replica tried it again for ever and never voted. After a power loss the other two waited for it | Seed 1172 | Damage that the store finds in a checkpoint on the second try is treated like a failed checksum |
 
 It also showed that over half of the seeds read the disk on a loop, just after fetching ahead was written. After fixes in the store and the shard, 3 of 30 do.
 
-Two things remain, by reading and by one seed:
+These remain:
 
-- A replica that is forced after the latest map has dropped it would still be deleted. The map's version is raised about 100 ms after the force, and a lost
-  node that returns sooner can still win.
+- The map's version is raised about 100 ms after the force, and a lost node that returns sooner can still win.
+- An order is obeyed by a replica with an empty log, if no peer objects.
 - Draining a node that is down removes its vote before its successor joins. If one of the two remaining voters then loses its disk, the shard
   needs a forced quorum, even though the drained node has come back. Nothing is lost. We left the product as it is, and the simulation no longer empties a disk then.
 
@@ -96,6 +97,6 @@ a restore. No story closes an exception, forges a frame or takes a backup.
   the right machines within a millisecond. Now the simulation asks a twin of each disk what it would hold, as the leader applies an entry. Those two bugs take 1 and 3 seeds.
 - **That random traffic would meet a move of slots.** A move begins seconds after its command and is soon over, so both bugs of moves that lose data survived 96 seeds.
   The operator now often waits for the change to begin, and traffic and the next fault start then.
-- **That more seeds would find the bugs.** New kinds of accident found three of the four.
+- **That more seeds would find the bugs.** New kinds of accident found four of the five.
 - **That a seed would take a tenth of a second.** It takes about one second of a core, and the profile is flat: the nodes' real work, checkpoints and JSON. A million seeds would take
-  about 280 core-hours, and **we did not run them**.
+  about 280 core-hours, and **we did not run them**. The largest run was of seeds 20000 to 21999 on 1f51e75, with 3.0 million attempts. One failed, which is seed 21521 above.

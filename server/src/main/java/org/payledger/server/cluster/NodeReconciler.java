@@ -146,9 +146,17 @@ public final class NodeReconciler {
     private CompletableFuture<List<Integer>> leftovers(ClusterMap map) {
         List<Integer> kept = map.shardsOn(node.self());
         return loop.offload(Workers.BACKGROUND,
-                () -> IntStream.range(0, map.placements().size()).filter(shard -> !kept.contains(shard))
+                () -> IntStream.range(0, map.placements().size())
+                        .filter(shard -> !kept.contains(shard) && !isSoleSurvivor(shard))
                         .filter(shard -> hosts.get(shard) != null || Files.exists(directory.store(shard))).boxed()
                         .toList());
+    }
+
+    /** A replica whose quorum was forced holds the only copy, whatever the map says. It will have itself listed again. */
+    private boolean isSoleSurvivor(int shard) {
+        ShardHost host = hosts.get(shard);
+        return host != null && host.replica().status().forcedQuorums() > 0
+                && host.replica().status().members().equals(List.of(node.self()));
     }
 
     private CompletableFuture<Void> delete(int shard) {

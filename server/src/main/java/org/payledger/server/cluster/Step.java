@@ -32,6 +32,11 @@ sealed interface Step {
         Placement now = map.placements().get(shard);
         List<Integer> goal = now.goal();
         Integer joining = now.joining();
+        if (!now.holders().contains(self)) {
+            // Its quorum was forced after the map had let it go. Until the map lists it, nothing else may change.
+            List<Integer> members = Stream.concat(now.members().stream(), Stream.of(self)).toList();
+            return Optional.of(new Publish(new Placement(members, joining, goal)));
+        }
         if (joining != null) {
             // A forced quorum has dropped it. The newcomer may be down, or may be a founder that waits for this one.
             Optional<Integer> dropped = now.members().stream()

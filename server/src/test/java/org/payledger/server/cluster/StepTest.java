@@ -90,6 +90,14 @@ class StepTest {
     }
 
     @Test
+    void aForcedSurvivorThatTheMapHasLetGoListsItselfFirst() {
+        List<Integer> goal = List.of(5, 1, 3);
+        ClusterMap map = SIX.with(0, new Placement(List.of(2, 1), 5, goal));
+        assertThat(Step.next(map, 0, 0, List.of(0), _ -> true, _ -> false))
+                .contains(new Step.Publish(new Placement(List.of(2, 1, 0), 5, goal)));
+    }
+
+    @Test
     void copiesOneShardAtATimeToANode() {
         List<Integer> voters = List.of(0, 1, 2);
         ClusterMap map = SIX.with(0, new Placement(voters, null, List.of(0, 1, 3)));
