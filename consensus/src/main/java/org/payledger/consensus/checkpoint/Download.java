@@ -21,6 +21,7 @@ import org.payledger.storage.files.Disk;
  */
 public final class Download {
     private static final String ARRIVING = "arriving";
+    private static final String INTERRUPTED = "copy-";
 
     private final Checkpoints checkpoints;
     private final Path leftovers;
@@ -40,7 +41,8 @@ public final class Download {
     /** Links the files that are here already, and returns the numbers of the others. */
     public List<Integer> begin(Manifest manifest, Manifest own, long nonce) throws IOException {
         Disk.createDirectories(checkpoints.directory());
-        Path partial = Files.createDirectories(leftovers.resolve("copy-" + Long.toHexString(nonce))).resolve("partial");
+        Path partial = Files.createDirectories(leftovers.resolve(INTERRUPTED + Long.toHexString(nonce)))
+                .resolve("partial");
         Set<StoredFile> inPartial = Files.exists(staged) ? checked : Set.of();
         checked = new HashSet<>();
         if (Files.exists(staged)) Files.move(staged, partial);
@@ -61,8 +63,11 @@ public final class Download {
                 checked.add(file);
             }
         }
-        // What is of use has been linked, and the rest would only take the room that the copy needs.
-        Disk.deleteTree(leftovers);
+        // Interrupted copies would only take up room now. A damaged replica's files stay, since the peers' may turn out
+        // to be damaged too.
+        for (Path left : Disk.list(leftovers)) {
+            if (left.getFileName().toString().startsWith(INTERRUPTED)) Disk.deleteTree(left);
+        }
         return missing;
     }
 
@@ -92,7 +97,7 @@ public final class Download {
         checkpoints.commit(staged, manifest);
     }
 
-    /** Deletes whatever was kept for a copy. */
+    /** Deletes whatever was kept for a copy. Call it only once the replica has loaded its state and caught up. */
     public void discard() throws IOException {
         Disk.deleteTree(staged);
         Disk.deleteTree(leftovers);

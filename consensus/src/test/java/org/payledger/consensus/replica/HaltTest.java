@@ -176,6 +176,27 @@ class HaltTest {
     }
 
     @Test
+    void aDamagedReplicaKeepsItsFilesWhileThePeersCopiesAreDamagedToo() throws IOException {
+        Group small = new Group(1, 3);
+        small.checkpointLogBytes = 32 << 10;
+        small.startAll();
+        small.write(60);
+        small.runFor(500);
+        int first = small.followers().getFirst();
+        int sender = small.leader();
+        small.hurt.addAll(small.hint);
+        for (int node : small.hint) {
+            Checkpoints checkpoints = small.directory(node).checkpoints();
+            Group.flipBit(checkpoints.filesOf(checkpoints.latest(_ -> Manifest.NONE)).resolve("lines-1000000"), 3);
+        }
+        small.replica(first).halt("planted");
+        small.awaitProblem(sender, "fails its checksum");
+        small.runFor(20_000);
+        assertThat(Disk.list(small.directory(first).leftovers())).map(kept -> kept.getFileName().toString())
+                .anyMatch(name -> name.startsWith("log-")).anyMatch(name -> name.startsWith("checkpoints-"));
+    }
+
+    @Test
     void swappedDataIsNamedAndNeitherUsedNorDeleted() throws IOException {
         group.kill(0, 1);
         Snapshot first = group.machine(0).disk().snapshot();
