@@ -878,7 +878,7 @@ paths:
     post:
       operationId: startVerification
       summary: Start a check of every transaction, balance and key on every replica (admin)
-      description: If this node is running one already, that one is returned.
+      description: If this node is running one already, the new one begins when that has ended. A node keeps its last 16.
       responses:
         '202': {$ref: '#/components/responses/Verification'}
         default: {$ref: '#/components/responses/Problem'}

@@ -1,9 +1,11 @@
 package org.payledger.server.audit;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,6 +25,8 @@ final class Desk implements AutoCloseable {
     /** Half of the cores, so that payments keep the rest. */
     private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     private static final long IDLE_SECONDS = 1;
+    /** So that a report can still be fetched when later verifications have been asked for. */
+    private static final int KEPT_VERIFICATIONS = 16;
     private static final ThreadFactory FACTORY = Thread.ofPlatform().name("verify-", 0).daemon().factory();
 
     private static final Codec<Question.Held> HELD = Codec.of(Question.Held.class);
@@ -40,7 +44,11 @@ final class Desk implements AutoCloseable {
     private final ExecutorService answers = new ThreadPoolExecutor(0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS,
             new SynchronousQueue<>(), LowPriority.threads("audit-desk-"));
     private final HeldViews views;
-    private @Nullable Verification latest;
+    /** Oldest first. */
+    private final List<Verification> verifications = new ArrayList<>();
+    private CompletableFuture<Void> lastRun = CompletableFuture.completedFuture(null);
+    /** The verification that has been asked for and has yet to begin. */
+    private @Nullable Verification next;
 
     /** What an inspection finds is added to the replica's own findings. */
     Desk(Site site, Peers peers, IntFunction<Findings> replicaFindings) {
@@ -72,13 +80,25 @@ final class Desk implements AutoCloseable {
         return pool;
     }
 
-    /** Starts a verification, unless one started here is still running. Returns its job. */
+    /**
+     * Returns the job of a verification that begins after this call. They run one at a time, and all who ask while one
+     * is running share the next.
+     */
     synchronized long verify() {
-        if (latest == null || latest.report().stage() == Verification.Stage.DONE) {
-            latest = new Verification(site, peers, new SecureRandom().nextLong(1L << 48));
-            answers.execute(latest::run);
+        if (next != null) return next.job();
+        Verification asked = new Verification(site, peers, new SecureRandom().nextLong(1L << 48));
+        next = asked;
+        verifications.add(asked);
+        if (verifications.size() > KEPT_VERIFICATIONS) verifications.removeFirst();
+        lastRun = lastRun.exceptionally(_ -> null).thenRunAsync(() -> begin(asked), answers);
+        return asked.job();
+    }
+
+    private void begin(Verification verification) {
+        synchronized (this) {
+            next = null;
         }
-        return latest.job();
+        verification.run();
     }
 
     void dropAbandoned() {
@@ -156,7 +176,8 @@ final class Desk implements AutoCloseable {
     }
 
     private synchronized byte[] report(long job) {
-        Verification.Report report = latest != null && latest.job() == job ? latest.report() : null;
+        Verification.Report report = verifications.stream().filter(kept -> kept.job() == job).findAny()
+                .map(Verification::report).orElse(null);
         return Codec.of(VerifyRoutes.Lookup.class).encode(new VerifyRoutes.Lookup(report));
     }
 }

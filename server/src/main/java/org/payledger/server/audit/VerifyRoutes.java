@@ -30,7 +30,7 @@ record VerifyRoutes(Desk desk, Peers peers) {
     }
 
     private CompletableFuture<Response> lookUp(String id, int status) {
-        Problem missing = new Problem(404, "verification_not_found", "a node keeps only its latest verification");
+        Problem missing = new Problem(404, "verification_not_found", "a node keeps only its latest verifications");
         Matcher parts = ID.matcher(id);
         if (!parts.matches()) throw missing;
         int node = Integer.parseInt(parts.group(1), 16);

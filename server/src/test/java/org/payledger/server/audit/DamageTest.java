@@ -150,6 +150,34 @@ class DamageTest {
     }
 
     @Test
+    void aVerificationThatIsAskedForWhileAnotherRunsBeginsAfterIt() throws InterruptedException {
+        long first;
+        long second;
+        // No replica can be read meanwhile, so the first cannot end.
+        synchronized (rig.ledger) {
+            first = rig.desk(0).verify();
+            while (reportOf(first).replicas() == 0)
+                Thread.sleep(5);
+            second = rig.desk(0).verify();
+            assertThat(second).isNotEqualTo(first);
+            assertThat(rig.desk(0).verify()).as("those who wait share a run").isEqualTo(second);
+            assertThat(reportOf(second).replicas()).isZero();
+        }
+        while (reportOf(second).stage() != Verification.Stage.DONE)
+            Thread.sleep(5);
+        assertThat(List.of(reportOf(first), reportOf(second))).allSatisfy(report -> {
+            assertThat(report.stage()).isEqualTo(Verification.Stage.DONE);
+            assertThat(report.records()).isPositive();
+            assertThat(report.unchecked()).isEmpty();
+        });
+    }
+
+    private Verification.Report reportOf(long job) {
+        return Objects.requireNonNull(
+                rig.nodes.getFirst().peers.ask(0, new Question.Report(job), VerifyRoutes.Lookup.class).join().report());
+    }
+
+    @Test
     void comparisonsRideOutAnElectionAndEachOther() {
         rig.nodes.forEach(node -> node.refusals.set(4));
         assertClean();

@@ -261,6 +261,10 @@ final class Rig implements AutoCloseable {
         janitors.forEach(janitor -> loop.execute(janitor::run));
     }
 
+    Desk desk(int node) {
+        return desks.get(node);
+    }
+
     Verification.Report verify() {
         Verification verification = new Verification(nodes.getFirst(), nodes.getFirst().peers, System.nanoTime());
         verification.run();
