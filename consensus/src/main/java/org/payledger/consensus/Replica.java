@@ -65,6 +65,12 @@ public interface Replica<A> {
      */
     void halt(String reason);
 
+    /**
+     * Stops the replica because its state is known to be wrong. It stays stopped until a majority of the others take it
+     * back, and keeps its files until it has caught up from them.
+     */
+    void rebuild(String reason);
+
     /** Stops the replica and keeps its files. It completes when nothing touches them any more. */
     CompletableFuture<Void> close();
 }

@@ -145,8 +145,17 @@ final class LocalReplica<A> implements Replica<A> {
 
     @Override
     public void halt(String reason) {
+        haltRun(new Halt(Remedy.DOUBT, reason));
+    }
+
+    @Override
+    public void rebuild(String reason) {
+        haltRun(new Halt(Remedy.REBUILD, reason));
+    }
+
+    private void haltRun(Halt halt) {
         loop.execute(() -> {
-            if (run != null) jobs.halt(new Halt(Remedy.DOUBT, reason));
+            if (run != null) jobs.halt(halt);
         });
     }
 

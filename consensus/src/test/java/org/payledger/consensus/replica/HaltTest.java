@@ -81,6 +81,22 @@ class HaltTest {
         group.awaitAgreement();
     }
 
+    @Test
+    void aLeaderWhoseStateIsWrongServesNoMoreUntilItIsRebuilt() throws IOException {
+        int wrong = group.leader();
+        group.node(wrong).diary().lines().set(0, "forged");
+        int absent = group.followers().getFirst();
+        group.kill(absent);
+        group.replica(wrong).rebuild("planted");
+        group.awaitProblem(wrong, "planted");
+        group.assertNoLeader();
+        assertThat(group.directory(wrong).hasLog()).isTrue();
+        group.start(absent);
+        group.write(1);
+        group.awaitAgreement();
+        assertThat(group.node(wrong).diary().lines()).doesNotContain("forged");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aCheckFindsDamageThatOnlyARestartWouldMeet(boolean inLog) throws IOException {

@@ -30,6 +30,7 @@ final class Desk implements AutoCloseable {
     private static final ThreadFactory FACTORY = Thread.ofPlatform().name("verify-", 0).daemon().factory();
 
     private static final Codec<Question.Held> HELD = Codec.of(Question.Held.class);
+    private static final Codec<Question.Done> DONE = Codec.of(Question.Done.class);
 
     private record Part(long job, int shard) {}
 
@@ -153,6 +154,13 @@ final class Desk implements AutoCloseable {
                 inspection(job, shard).compareRows(absent, steps);
                 yield progress(shard, inspection(job, shard));
             }
+            case Question.Vouch vouch -> DONE.encode(new Question.Done(isSound(vouch)));
+            case Question.Rebuild(int shard, long time) -> {
+                // Several nodes may have seen the same difference, and one rebuild answers them all.
+                boolean news = views.disown(shard, time);
+                if (news) site.rebuild(shard, "the audit found that its rows differ from those of a majority");
+                yield DONE.encode(new Question.Done(news));
+            }
             case Question.Settle(long job, int shard) -> {
                 byte[] last = progress(shard, inspection(job, shard));
                 replicaFindings.apply(shard).clearUnconfirmed(inspection(job, shard).mark(),
@@ -160,6 +168,20 @@ final class Desk implements AutoCloseable {
                 yield last;
             }
         };
+    }
+
+    private boolean isSound(Question.Vouch question) {
+        Findings known = replicaFindings.apply(question.shard());
+        if (!question.inspected() && !known.hasCheckedJournal()) return false;
+        // A divergence is kept by the node that found it, whichever replica it names.
+        if (known.all().stream().anyMatch(finding -> finding.kind() != Finding.Kind.DIVERGENCE)) return false;
+        Findings disagreements = known.fresh();
+        try (StoreView view = site.view(question.shard()).join()) {
+            for (int peer : question.others()) {
+                if (peer != peers.self()) new Agreement(view, peers, peer, disagreements).check(List.of());
+            }
+        }
+        return disagreements.all().isEmpty();
     }
 
     private Inspection inspection(long job, int shard) {

@@ -29,6 +29,7 @@ final class Findings {
     private final Map<Topic, Found> found = new LinkedHashMap<>();
     private final AtomicIntegerArray counts = new AtomicIntegerArray(Finding.Kind.values().length);
     private long reports;
+    private boolean checkedJournal;
 
     Findings(int node, int shard, Ids ids) {
         this(node, shard, ids, null);
@@ -95,11 +96,17 @@ final class Findings {
 
     /** Drops the findings of some kinds that a complete check, which began at a mark, did not report again. */
     synchronized void clearUnconfirmed(long mark, Set<Finding.Kind> kinds) {
+        checkedJournal |= kinds.contains(Finding.Kind.CHAIN);
         found.values().removeIf(old -> {
             boolean gone = old.report <= mark && kinds.contains(old.finding.kind());
             if (gone) counts.decrementAndGet(old.finding.kind().ordinal());
             return gone;
         });
+    }
+
+    /** Whether a check of the whole journal has been completed. */
+    synchronized boolean hasCheckedJournal() {
+        return checkedJournal;
     }
 
     synchronized List<Finding> all() {

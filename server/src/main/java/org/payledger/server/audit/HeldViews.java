@@ -1,6 +1,7 @@
 package org.payledger.server.audit;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,10 @@ final class HeldViews {
 
     private final Site site;
     private final Map<Moment, CompletableFuture<StoreView>> views = new ConcurrentHashMap<>();
+    /** For each shard, the latest time that was asked for. */
+    private final Map<Integer, Long> latest = new ConcurrentHashMap<>();
+    /** For each shard, the time up to which its views showed a state that has since been given up. */
+    private final Map<Integer, Long> disowned = new HashMap<>();
 
     HeldViews(Site site) {
         this.site = site;
@@ -28,6 +33,7 @@ final class HeldViews {
     boolean hold(int shard, long time) {
         CompletableFuture<StoreView> view = new CompletableFuture<>();
         if (views.putIfAbsent(new Moment(shard, time), view) != null) throw new Unchecked("that time is in use");
+        latest.merge(shard, time, Math::max);
         view.orTimeout(ARRIVAL.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.delayedExecutor(LIFE.toMillis(), TimeUnit.MILLISECONDS, Thread.ofPlatform().daemon()::start)
                 .execute(() -> release(shard, time));
@@ -46,6 +52,13 @@ final class HeldViews {
             if (!views.containsKey(moment)) throw new Unchecked("the comparison took too long");
             return reader.apply(view);
         }
+    }
+
+    /** Gives up the state that all views so far have shown. Returns false if that of a time was given up already. */
+    synchronized boolean disown(int shard, long time) {
+        if (time <= disowned.getOrDefault(shard, Long.MIN_VALUE)) return false;
+        disowned.put(shard, latest.getOrDefault(shard, time));
+        return true;
     }
 
     void release(int shard, long time) {

@@ -113,6 +113,7 @@ final class Inspection {
             }
             if (comparison.uncompared().contains(peers.self())) throw new Unchecked("its rows could not be compared");
             uncompared.addAll(comparison.uncompared());
+            comparison.rebuildOutvoted(true);
         });
     }
 

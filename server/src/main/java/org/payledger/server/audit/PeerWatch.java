@@ -13,6 +13,8 @@ final class PeerWatch {
     private static final Duration PERIOD = Duration.ofHours(1);
     /** After a comparison that some replica missed. */
     private static final Duration RETRY = Duration.ofMinutes(1);
+    /** A replica that differs goes on serving until the comparison ends, so the rest of it is hurried. */
+    private static final Duration HURRIED_STEP = Duration.ofSeconds(2);
 
     private final Site site;
     private final Findings findings;
@@ -20,6 +22,8 @@ final class PeerWatch {
     private long mark;
     private long dueNanos = System.nanoTime();
     private boolean everCompared;
+    /** A difference that outlasted one comparison may last long, and is no reason to hurry again. */
+    private boolean repeating;
 
     PeerWatch(Site site, Findings findings) {
         this.site = site;
@@ -32,8 +36,10 @@ final class PeerWatch {
             if (!due && !findings.hasHad(Finding.Kind.DIVERGENCE)) return;
             comparison = new RowComparison(site, peers, findings, List.of());
             mark = findings.mark();
+            repeating = findings.hasHad(Finding.Kind.DIVERGENCE);
         }
-        if (!comparison.advance(budget)) return;
+        if (!comparison.advance(!repeating && comparison.hasOutvoted() ? HURRIED_STEP : budget)) return;
+        comparison.rebuildOutvoted(false);
         boolean whole = comparison.uncompared().isEmpty();
         if (whole) findings.clearUnconfirmed(mark, Set.of(Finding.Kind.DIVERGENCE));
         everCompared |= whole;

@@ -62,6 +62,21 @@ sealed interface Question {
     @Tag(12)
     record Settle(long job, int shard) implements Question {}
 
+    /**
+     * Asks whether a replica is fit to rebuild another from: it has no findings, and the same journal as some others.
+     * {@link Done} answers it.
+     *
+     * @param inspected whether it has just been inspected in full; otherwise it must have completed a scrub
+     */
+    @Tag(13)
+    record Vouch(int shard, List<Integer> others, boolean inspected) implements Question {}
+
+    /** Stops a replica whose rows, as of a held view's time, were not the majority's. {@link Done} answers it. */
+    @Tag(14)
+    record Rebuild(int shard, long time) implements Question {}
+
+    record Done(boolean agreed) {}
+
     /** @param inTime false if the replica had already passed the time */
     record Held(boolean inTime) {}
 }

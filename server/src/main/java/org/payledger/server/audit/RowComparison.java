@@ -46,6 +46,7 @@ final class RowComparison {
     private final int shard;
     private final Queue<Table> tables = new ArrayDeque<>(List.of(Table.values()));
     private final Set<Integer> uncompared;
+    private final Dissent dissent;
     /** The nodes that have failed in the present step. */
     private final Set<Integer> failed = new TreeSet<>();
     private final Map<Integer, Long> failingSinceNanos = new HashMap<>();
@@ -60,6 +61,17 @@ final class RowComparison {
         this.findings = findings;
         this.shard = findings.shard();
         uncompared = new TreeSet<>(absent);
+        dissent = new Dissent(peers, shard, site.holders(shard));
+    }
+
+    /** Whether some replica is to be rebuilt, unless the rest of the comparison says otherwise. */
+    boolean hasOutvoted() {
+        return dissent.isOutvoted();
+    }
+
+    /** See {@link Dissent#settle}. It does nothing if the comparison ended early. */
+    void rebuildOutvoted(boolean inspected) {
+        if (tables.isEmpty()) dissent.settle(inspected);
     }
 
     /** The nodes that were left out. If this node is among them, the comparison has ended early. */
@@ -75,6 +87,7 @@ final class RowComparison {
             return true;
         }
         failed.clear();
+        dissent.retain(holders);
         try {
             step(holders, budget);
         } catch (CompletionException _) {
@@ -124,7 +137,9 @@ final class RowComparison {
             Map<Integer, RowRange.Summary> listed = askEach(
                     Stream.concat(Stream.of(peers.self()), others.stream()).toList(),
                     new Question.Rows(shard, time, range, false, true), RowRange.Summary.class);
-            if (failed.isEmpty()) name(table, listed);
+            if (!failed.isEmpty()) return;
+            name(table, listed);
+            dissent.note(time, listed);
         }
         if (!failed.isEmpty()) return;
         failingSinceNanos.clear();

@@ -54,5 +54,8 @@ public interface Site {
     /** Stops the local replica, so that it is repaired from its peers. */
     void halt(int shard, DamagedStore cause);
 
+    /** Stops the local replica, whose rows are wrong, until it has been rebuilt from its peers. */
+    void rebuild(int shard, String reason);
+
     <T> CompletableFuture<T> ask(Function<Gateway, CompletableFuture<T>> call);
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -175,6 +176,36 @@ class DamageTest {
     private Verification.Report reportOf(long job) {
         return Objects.requireNonNull(
                 rig.nodes.getFirst().peers.ask(0, new Question.Report(job), VerifyRoutes.Lookup.class).join().report());
+    }
+
+    @Test
+    void aReplicaIsRebuiltOnlyIfAMajorityAgreesOnEveryRowAndHasNoFindings() {
+        Row row = someRowOf(Table.SPANS);
+        byte[] extra = new byte[18];
+        change(0, row.shard, store -> store.delete(row.table, row.key));
+        change(1, row.shard, store -> store.put(Table.STATES, extra, new byte[1]));
+        compareRows(row.shard);
+        assertThat(rig.nodes).as("each row has a majority, but no two replicas agree")
+                .allMatch(node -> node.rebuilt.isEmpty());
+
+        change(1, row.shard, store -> store.delete(Table.STATES, extra));
+        rig.nodes.get(1).known(row.shard).add(Kind.CHAIN, "the journal", "is altered");
+        compareRows(row.shard);
+        assertThat(rig.nodes).as("it could be rebuilt from a wrong journal").allMatch(node -> node.rebuilt.isEmpty());
+
+        rig.nodes.get(1).known(row.shard).clearUnconfirmed(Long.MAX_VALUE, Set.of(Kind.CHAIN));
+        compareRows(row.shard);
+        assertThat(rig.nodes).map(node -> node.rebuilt).containsExactly(List.of(row.shard), List.of(), List.of());
+
+        rig.nodes.get(2).peers.ask(0, new Question.Rebuild(row.shard, 1), Question.Done.class).join();
+        assertThat(rig.nodes.getFirst().rebuilt).as("an order from before the rebuild").hasSize(1);
+        assertThat(rig.verify().findings()).isNotEmpty();
+        assertThat(rig.nodes.getFirst().rebuilt).as("verify stops it too").hasSize(2);
+    }
+
+    private void compareRows(int shard) {
+        Rig.Node node = rig.nodes.get(2);
+        new PeerWatch(node, node.findings(shard)).step(node.peers, Duration.ofMinutes(1));
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ final class Rig implements AutoCloseable {
         final Map<Place, byte[]> altered = new ConcurrentHashMap<>();
         final Peers peers = new Peers(this);
         final Set<Integer> halted = ConcurrentHashMap.newKeySet();
+        final List<Integer> rebuilt = new CopyOnWriteArrayList<>();
         /** How many more requests for a view at a time it refuses. */
         final AtomicInteger refusals = new AtomicInteger();
         volatile boolean down;
@@ -190,6 +192,11 @@ final class Rig implements AutoCloseable {
         @Override
         public void halt(int shard, DamagedStore cause) {
             halted.add(shard);
+        }
+
+        @Override
+        public void rebuild(int shard, String reason) {
+            rebuilt.add(shard);
         }
 
         @Override

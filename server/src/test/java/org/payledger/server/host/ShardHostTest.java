@@ -162,6 +162,11 @@ class ShardHostTest {
         }
 
         @Override
+        public void rebuild(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void halt(String reason) {
             throw new AssertionError(reason);
         }

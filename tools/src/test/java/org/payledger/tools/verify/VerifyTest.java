@@ -77,6 +77,14 @@ class VerifyTest {
             assertThat(run.out()).containsPattern("disagreement +1 +0 +transaction " + payment)
                     .containsPattern("balance +1 +0 +account ann").containsPattern("balance +2 +0 +account bob")
                     .containsPattern("divergence +2 +0 +account bob").doesNotContainPattern("(?m)^\\w+ +0 ");
+
+            // Once the forged journal is gone, two replicas agree, and the forged balance goes by itself.
+            nodes.stop(1);
+            Disk.deleteTree(nodes.directory(1).consensus().resolve("group-0"));
+            nodes.start(1);
+            nodes.awaitReady();
+            while (TestCluster.command("verify", "--dir", nodes.root().toString()).status() != 0)
+                Thread.sleep(500);
         }
     }
 
