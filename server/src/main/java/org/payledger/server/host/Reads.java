@@ -1,6 +1,7 @@
 package org.payledger.server.host;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,19 +19,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The frames of queries that a leader has taken. Once a quorum round has shown that it still leads, any later state will
- * do. So the loop answers from memory for a millisecond in each turn, workers first fetch what is on disk, and one worker
+ * do. So the loop answers from memory for a few milliseconds in each turn, workers first fetch what is on disk, and one worker
  * answers the bulky frames. It belongs to the replica's loop.
  */
 final class Reads {
     private static final int MAX_WAITING_BYTES = 8 << 20;
     private static final int MAX_FETCHING = 4;
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A fetch takes at least a turn of the loop, so it serves many frames. */
+    private static final int FRAMES_PER_FETCH = 64;
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** This is well before its gateway gives up, or a long queue would serve only frames that nobody waits for. */
+    private static final long STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
     private static final Logger LOG = LoggerFactory.getLogger(Reads.class);
 
     /** @param open the state that the quorum round vouched for. One that replaces it may be older */
     private record Read(byte[] frame, Caller caller, ShardState.Open open, long sinceNanos) {}
 
     private record Step(Read read, Runnable action) {}
+
+    private record Wanted(Read read, Consumer<StoreReader> rows) {}
 
     private final int shard;
     private final Loop loop;
@@ -39,6 +46,7 @@ final class Reads {
     private final ArrayDeque<Step> ready = new ArrayDeque<>();
     private final ArrayDeque<Step> cold = new ArrayDeque<>();
     private final ArrayDeque<Step> bulky = new ArrayDeque<>();
+    private final List<Wanted> nextFetch = new ArrayList<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private int fetching;
     private boolean answeringBulky;
@@ -83,7 +91,9 @@ final class Reads {
             sliceNanos += loop.nanoTime() - start;
         }
         while (!cold.isEmpty() && fetching < MAX_FETCHING) {
-            take(cold.removeFirst());
+            while (!cold.isEmpty() && nextFetch.size() < FRAMES_PER_FETCH)
+                take(cold.removeFirst());
+            fetch();
         }
         while (!bulky.isEmpty() && !answeringBulky) {
             take(bulky.removeFirst());
@@ -112,7 +122,7 @@ final class Reads {
         Read read = step.read;
         try {
             if (read.open != state.ifOpen()) refuse(read, Refusal.NOT_LEADER);
-            else if (loop.nanoTime() - read.sinceNanos > Proposals.STALE_NANOS) refuse(read, Refusal.OVERLOADED);
+            else if (loop.nanoTime() - read.sinceNanos > STALE_NANOS) refuse(read, Refusal.OVERLOADED);
             else
                 step.action.run();
         } catch (RuntimeException e) {
@@ -124,15 +134,21 @@ final class Reads {
     private void tryFromMemory(Read read) {
         switch (read.open.shard().prefetcher().tryRead(read.frame)) {
             case Reading.Answered(byte[] replies) -> reply(read, replies);
-            case Reading.Cold(var reads) -> cold.add(new Step(read, () -> fetch(read, reads)));
+            case Reading.Cold(var reads) -> cold.add(new Step(read, () -> nextFetch.add(new Wanted(read, reads))));
             case Reading.Bulky(var answer) -> bulky.add(new Step(read, () -> answerOnWorker(read, answer)));
         }
     }
 
-    private void fetch(Read read, Consumer<StoreReader> reads) {
-        read.open.store().fetch(reads, () -> {
+    private void fetch() {
+        if (nextFetch.isEmpty()) return;
+        List<Wanted> frames = List.copyOf(nextFetch);
+        nextFetch.clear();
+        state.get().store().fetch(store -> frames.forEach(wanted -> wanted.rows.accept(store)), () -> {
             fetching--;
-            ready.add(new Step(read, () -> reply(read, read.open.shard().read(read.frame))));
+            for (Wanted wanted : frames) {
+                Read read = wanted.read;
+                ready.add(new Step(read, () -> reply(read, read.open.shard().read(read.frame))));
+            }
             resume();
         });
         fetching++;

@@ -154,7 +154,8 @@ final class FrameSender {
                 public void reply(byte[] replies) {
                     loop.execute(() -> {
                         route.answered();
-                        if (route.remove(Delivery.this)) reply.complete(replies);
+                        // A later copy may yet run, and would do work that the gateway's next step then found done.
+                        if (attempt == attempts && route.remove(Delivery.this)) reply.complete(replies);
                     });
                 }
 
