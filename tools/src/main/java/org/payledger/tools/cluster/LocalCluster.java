@@ -2,6 +2,7 @@ package org.payledger.tools.cluster;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,6 +40,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
     private static final long STOP_SECONDS = 40;
     private static final int MAX_NODES = 200;
+    /** Kept only because a socket that is collected is closed. */
+    private static final Set<DatagramSocket> RESERVED = ConcurrentHashMap.newKeySet();
 
     private final ClusterDirectory directory;
     private final ClusterDirectory.Access access;
@@ -80,11 +84,14 @@ public final class LocalCluster implements AutoCloseable {
                 JvmOptions.forSharedMachine(nodes), null);
     }
 
-    /** The first of a run of free ports, below those that the system gives to outgoing connections. */
+    /**
+     * The first of a run of free ports, below those that the system gives to outgoing connections. Until this process ends,
+     * no other call on this machine returns them, even while their nodes are down.
+     */
     public static int freePorts(int count) throws IOException {
         while (true) {
             int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            if (areFree(first, count)) return first;
+            if (areFree(first, count) && reserve(first, count)) return first;
         }
     }
 
@@ -262,6 +269,21 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** Holds the UDP ports of the same numbers, which other processes can see and nodes do not use. */
+    private static boolean reserve(int first, int count) throws IOException {
+        List<DatagramSocket> held = new ArrayList<>();
+        try {
+            for (int port = first; port < first + count; port++) {
+                held.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+            }
+        } catch (BindException _) {
+            held.forEach(DatagramSocket::close);
+            return false;
+        }
+        RESERVED.addAll(held);
+        return true;
     }
 
     private static boolean areFree(int first, int count) throws IOException {
