@@ -205,6 +205,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <!-- One JVM for every eight cores, so that a test of faults has cores to spare beside the others. -->
+          <forkCount>0.125C</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jit}</argLine>
           <environmentVariables><PAYLEDGER_JAVA_OPTS>${test.jit}</PAYLEDGER_JAVA_OPTS></environmentVariables>
         </configuration>
