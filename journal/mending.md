@@ -66,5 +66,14 @@ The main simulation then failed 3 of 60,000 seeds with nothing lost: a mender re
 the slots had come back. The source now checks its own log when it is told to resume.
 
 **Not mended.** A slot that moved more than once within the lost time: with overlapping moves, about a fifth of the stories failed
-before those fixes, and that workload was not run again. A source that has lost a move acts as the home until its janitor has
-asked the others, and debt that it takes on meanwhile stays on `owed:` without being collected.
+before those fixes, and that workload was not run again.
+
+## Debt that two homes disagree on
+
+A source that has lost a move acts as the home until its janitor has asked the others. What it borrowed meanwhile stayed on `owed:`,
+but the true home never heard of it, and so never collected it. `ForcedQuorumTest` had not compared an account's debt with `owed:`.
+Once it did, it failed within its usual 300 seeds.
+
+The first plan was a new command that carried the balance of `owed:` to the home, with a comparison against late delivery. None is needed.
+`owed:` shares its account's slot and only a home posts to it, so every other part of it is final. A rejoining part of `owed:` is now frozen with
+the sums that it reports, and the home sets its debt from its own sums and the frozen ones. Anything repaid twice is paid back.

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Sums;
 
 /**
  * Brings a part and its home back into agreement after a forced quorum has lost writes of either. Rights that one side
@@ -109,9 +112,39 @@ final class Mending {
         Link.Frozen frozen = link.frozen();
         boolean stillFrozen = frozen != null && !standing.open() && part.epoch() <= link.epoch()
                 && frozen.sums().equals(part.sums()) && counters.equals(part.counters().mirrored());
-        book.setLink(home,
-                new Link(part.shard(), Math.max(link.epoch(), part.epoch()), counters, stillFrozen ? frozen : null));
+        if (!stillFrozen) frozen = null;
+        // Only a home posts to owed:, so the sums of any other part of it are final.
+        if (home.kind == AccountKind.OWED && header.follows(RuleVersion.V0_4)) {
+            frozen = new Link.Frozen(part.sums(), part.lastTime());
+        }
+        book.setLink(home, new Link(part.shard(), Math.max(link.epoch(), part.epoch()), counters, frozen));
+        if (header.follows(RuleVersion.V0_4)) alignDebt(Accounts.debtorOf(id));
         return Reply.OK;
+    }
+
+    /**
+     * Makes a home's debt what the entries of {@code owed:} say. A former home may have lost some of those, or have
+     * gone on borrowing and repaying because it had lost the move that took the account away.
+     */
+    private void alignDebt(String id) {
+        Account debtor = book.find(id);
+        Account owed = book.find(Accounts.owed(id));
+        if (debtor == null || owed == null || !debtor.isHome() || !owed.isHome()) return;
+        Sums sums = owed.sums();
+        for (Link link : book.links(owed)) {
+            Link.Frozen frozen = link.frozen();
+            // That part has yet to rejoin, and this is done again when it does.
+            if (frozen == null) return;
+            sums = sums.plus(frozen.sums());
+        }
+        Home home = debtor.home();
+        debtor.setHome(
+                new Home(home.created(), home.openingBalance(), home.creditLimit(), sums.debits(), sums.credits()));
+        // What was repaid twice goes back.
+        borrowUpTo(debtor, debtor.rights().subtract(debtor.debt()).max(debtor.rights()));
+        if (debtor.owes()) postings.debts.put(debtor.key(), new Rows.Present());
+        else
+            postings.debts.delete(debtor.key());
     }
 
     private void borrowUpTo(Account home, Exact rights) {

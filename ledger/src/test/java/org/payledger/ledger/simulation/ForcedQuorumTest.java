@@ -165,6 +165,9 @@ final class ForcedQuorumTest {
             }
             balances.forEach((id, balance) -> assertThat(account(id).balance().longValueExact()).as(id)
                     .isEqualTo(balance));
+            balances.keySet().stream().filter(id -> !id.contains(":"))
+                    .forEach(id -> assertThat(account(id).owed().longValueExact()).as("the debt of " + id)
+                            .isEqualTo(-balances.getOrDefault("owed:" + id, 0L)));
             balances.keySet().stream().filter(id -> !id.startsWith("funding:") && !id.startsWith("owed:"))
                     .forEach(id -> {
                         assertThat(account(id).balance().signum()).as(id).isNotNegative();
