@@ -28,3 +28,11 @@ shares more look-ups, so this overstates the gain. The aim of 0.3 µs was missed
 Damage to a log used to show only at a restart, which is when other replicas may be away too. The scrub and `verify` now have
 the replica read its segments and its checkpoint's manifest back. A replica with peers is then rebuilt. A lone one only reports
 it, since halting would turn damage that the next checkpoints may discard into an outage.
+
+## Stopping a replica that differs
+
+A replica whose rows differed was reported and went on serving. The first idea was to stop it at the first row on which it was outvoted.
+But if two replicas are wrong in different places, the first is then rebuilt from the second, and the two outvote the only right one.
+`VerifyTest` already had such a cluster: a forged journal on one node and a forged balance on another. So the decision waits for the end of
+the comparison, and needs a majority that agrees on every row and on the journal, and has been scrubbed without findings. The price is that a
+wrong replica serves until then. The ordinary halt would not do either: a replica that was not excused replayed its own files and served again.
