@@ -29,8 +29,9 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         atLeast("warm_up_seconds", warmUpSeconds, 0);
     }
 
+    /** The audit's views keep old memtables alive, so under heavy writing the stores may hold twice this and more. */
     public long storeMemoryBytes() {
-        return storeMemoryMb == null ? Runtime.getRuntime().maxMemory() / 3 : (long) storeMemoryMb << 20;
+        return storeMemoryMb == null ? Runtime.getRuntime().maxMemory() / 5 : (long) storeMemoryMb << 20;
     }
 
     public int loopCount() {
