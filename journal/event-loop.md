@@ -60,3 +60,17 @@ machines a miss seems to cost several times what it does on the large one where 
   large cluster has one replica on a node anyway.
 - I expected a node's own Java to decide its latency at 24 and 96 machines. The loop used 10-25% of a core there. The machines that
   set the tail were those whose host took 25-39% of their time, and a leader on such a machine is not yet moved off it.
+
+## What only 60 million accounts showed
+
+Every test and benchmark of the rebuild had its accounts in memory. The first run with 60 million on twelve one-core machines found
+two faults within minutes.
+
+- **Reads stopped for good at 10,000 payments a second.** Nearly every read was cold. A leader fetched rows for four frames at a time,
+  and each fetch took two turns of a paced loop. Its queue kept frames for 5 s while their gateways waited 3 s, so it then served only
+  frames that nobody wanted. One fetch now takes 64 frames, a read is dropped after 1.5 s, and reads get 3 ms of a turn, not 1. The
+  three changes were not measured apart. Afterwards the cluster served 25,000 a second.
+- **A node ran out of heap while the accounts were opened.** On three nodes, live data reached 1,470 MB against a store budget of about
+  650, and 820 MB against a budget of 330. We believe that the audit's views keep old memtables alive, the longer since it runs at a
+  low priority, but took no heap dump. The default budget fell from a third of the heap to a fifth. That is a margin, not a bound.
+  Memtables outside the heap, counted until their last reader lets go, would be the cure.

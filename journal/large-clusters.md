@@ -71,7 +71,7 @@ Relays forced on 12 and 24 nodes gave between 3% less and 10% more, which is wit
 ## How many sweepers
 
 With five sweepers for 300 shards, one slow machine among them set the p99 of merchant reads. So we tried ten (4eda256; removed in 2501a6f)
-on the same 900 nodes. [The figures](../docs/scaling.md#the-standard-mix-on-1000-one-core-machines) are the two tables there. At 25,000
+on the same 900 nodes. [The figures](large-clusters-of-0.3.0.md#the-standard-mix-on-1000-one-core-machines) are the two tables there. At 25,000
 payments/s merchant reads were no quicker, and payments' p99 rose from 30-31 ms to 42-54. Leaders sent 13% more packets and used 55% of their
 core, not 47%. The second run was less warm and was also retiring parts, so not all of that is the sweepers'. Ten did better for reads at
 100,000/s, but payments are the main job.
