@@ -6,7 +6,7 @@ collected garbage with G1, sent every frame and entry at once, and had no audit.
 ## Figures
 
 Three nodes and six shards on a 32-core machine that ran nothing else, by the method in
-[Performance](../docs/performance.md). Every answer and final balance matched in every run.
+[the figures of 0.3.0](figures-of-0.3.0.md#method). Every answer and final balance matched in every run.
 
 | run | result |
 |---|---|

@@ -24,8 +24,8 @@ Only the last was built; the others fail a promise or cost more rounds by constr
 
 The claim, `hash(key) -> (fingerprint, executing shard, time)`, is written once and nothing releases or recovers it. The
 executing shard writes the result and the entries together, and that alone makes a payment happen once. A key that
-starts `{account}` takes that account's slot, so callers can buy the one-round path. [Performance](../docs/performance.md)
-has both rows.
+starts `{account}` takes that account's slot, so callers can buy the one-round path. [The figures of 0.3.0](figures-of-0.3.0.md)
+have both rows.
 
 The [simulation](simulation.md#can-it-fail) shows what goes wrong without each rule.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Kills, pauses and restarts the nodes of a local cluster under the standard mix, one payment a request, and prints the
-# longest wait after each. docs/replication.md has the results. Needs Linux, curl, and 6 ports from PORT (default 7400).
+# longest wait after each. Needs Linux, curl, and 6 ports from PORT (default 7400).
 #
 #   [RATE=25000] [KEEP=DIR] tools/drills/failover.sh kill|pause|roll
 set -euo pipefail
