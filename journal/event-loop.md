@@ -74,3 +74,15 @@ two faults within minutes.
   650, and 820 MB against a budget of 330. We believe that the audit's views keep old memtables alive, the longer since it runs at a
   low priority, but took no heap dump. The default budget fell from a third of the heap to a fifth. That is a margin, not a bound.
   Memtables outside the heap, counted until their last reader lets go, would be the cure.
+
+## What one large machine showed
+
+We tuned on one-core machines, and timed the finished node against 0.3.0 on a 32-core machine only at the end. It was slower there:
+the mix as single requests cost 355 µs of CPU against 244, and peaked at 74,000 payments a second against 109,000. Batches cost less
+CPU but peaked lower. [The manual](../docs/performance.md#on-one-machine) has the table. I had assumed that what is cheaper on one
+core is cheaper on many.
+
+The guess is that many loops, each with a thin share of the load, wake each other for every few requests. We tried nine settings of
+loops, shards and pacing. The trial proved nothing, because 8 s of warm-up left every variant cold and the machine was busy. Its only
+hint is that four loops with three shards and stronger pacing on loopback cost least, 228 µs against 292-350 for the others and 238-273
+for 0.3.0. The defaults were left alone. The next step is a profile of warm nodes on a quiet machine.
