@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Design review](design-review.md) | What a reader found that the tests had not |
 | [One loop for each core](event-loop.md) | Turns with stages, a budget of packets, and a simulated file system |
 | [The figures of 0.3.0](figures-of-0.3.0.md) | One machine, with PostgreSQL and TigerBeetle |
+| [The code behind the figures](measured-commits.md) | Which commit each of these runs measured |
 | [Large clusters in 0.3.0](large-clusters-of-0.3.0.md) | The relays' figures, up to 900 nodes |
 | [Routing through a grid](grid.md) | One rule at every size; level with the relays, and 2.5 times our prototype |
 | [Our own consensus](own-consensus.md) | A Raft core that the loop drives, since no library can express our quorums |
