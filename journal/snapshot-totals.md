@@ -10,8 +10,12 @@ be anything else: with a stored balance raised by 5000, the listing summed to 50
 | Use what the audit's scrub finds | It runs once an hour, even on a small ledger |
 | **Count the rows in pages, and add later postings to the part already counted** | Chosen |
 
-A pass ends with the exact sum at that moment, and since every transaction sums to zero, that is also the sum at any other. A snapshot
-waits for a fresh pass on shards of up to 100,000 rows. Larger ones count a page of 2,000 each second.
+A pass ends with the exact sum at that moment, and since every transaction sums to zero, that is also the sum at any other.
 
-**Not cured.** A large shard shows damage only after a whole pass, which is 14 minutes for 1.7 million rows by arithmetic, and a new
-leader starts again. A home's copy of a retired sub-account's sums is not counted; the audit compares those.
+**Our first version guessed.** A snapshot waited for a fresh pass only on shards of up to 100,000 rows. Larger ones counted 2,000 rows a second
+in the background and gave their last result, and before they had one, as after every election, they gave 0. For 15 million rows that is two hours by arithmetic.
+
+Now every snapshot waits for a pass, and drives it as fast as the shard answers. Nothing is counted while nobody asks. A pass can outlast its request, and
+a retry has a later time, so it would never succeed. A pass that took over two seconds therefore serves the snapshots of the next 30.
+
+**Not cured.** A home's copy of a retired sub-account's sums is not counted; the audit compares those.

@@ -62,7 +62,6 @@ public final class Janitor {
                 new Chore(cursor -> eachName(new Query.Debtors(cursor), this::repay)),
                 new Chore(cursor -> eachName(new Query.IdleParts(cursor), this::retire)),
                 new Chore(cursor -> eachName(new Query.ParkedKeys(cursor), key -> gateway.notices.review(shard, key))),
-                new Chore(cursor -> calls.read(shard, new Query.Recount(0)).thenApply(_ -> cursor)),
                 new Chore(cursor -> carryReferrals().thenApply(_ -> cursor)),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),

@@ -41,8 +41,8 @@ final class Snapshots {
         return now().thenCompose(asOf -> tickAll().thenCompose(statuses -> Futures
                 .all(IntStream.range(0, statuses.size()).boxed().toList(), shard -> recount(shard, asOf))
                 .thenApply(recounts -> {
-                    // The running totals are zero, but name every currency even before a large shard's first recount.
                     Map<String, Exact> totals = new TreeMap<>();
+                    // The running totals are zero, but name a currency that is newer than a slow count.
                     Stream.concat(statuses.stream().map(ShardStatus::totals), recounts.stream()).flatMap(List::stream)
                             .forEach(total -> totals.merge(total.currency(), total.net(), Exact::add));
                     return new Snapshot(asOf,

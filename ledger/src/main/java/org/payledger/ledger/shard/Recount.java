@@ -15,19 +15,21 @@ import org.payledger.ledger.store.Table;
  */
 final class Recount {
     private static final int ROWS_PER_PAGE = 2000;
-    /** A snapshot waits for a fresh pass over this many rows. A larger shard is counted all the time instead. */
-    private static final int MOST_AWAITED_ROWS = 100_000;
+    /** A pass that takes longer may outlast the request that started it. */
+    private static final long SLOW_MICROS = 2_000_000;
+    /** For this long, a slow pass serves that request's retries, and an unfinished one may go on. */
+    private static final long RETRY_MICROS = 30_000_000;
 
     private final Rows<AccountRow> rows;
     private final Header header;
     private CurrencyTotals sums = new CurrencyTotals();
     /** The first row that the pass has not counted. It is empty between passes. */
     private byte[] next = RowKeys.FIRST;
-    private long counted;
     private long began;
-    private boolean large;
+    private long advanced;
     private List<Total> lastTotals = List.of();
-    private long lastBegan = -1;
+    /** The last pass serves the snapshots of earlier times than this. */
+    private long servesBefore;
 
     Recount(Store store, Header header) {
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
@@ -48,26 +50,26 @@ final class Recount {
     /** Makes a copy of a shard count the page that the shard itself would count next. */
     void skipTo(byte[] cursor) {
         next = cursor;
+        advanced = header.clock;
     }
 
     Reply answer(Query.Recount query) {
-        if (large || lastBegan <= query.after()) advance();
-        return large || lastBegan > query.after() ? new Reply.Totals(lastTotals) : Reply.LATER;
+        if (query.after() >= servesBefore) advance();
+        return query.after() < servesBefore ? new Reply.Totals(lastTotals) : Reply.LATER;
     }
 
     private void advance() {
-        if (next.length == 0) {
+        if (next.length == 0 || header.clock - advanced > RETRY_MICROS) {
+            next = RowKeys.FIRST;
             sums = new CurrencyTotals();
-            counted = 0;
             began = header.clock;
         }
+        advanced = header.clock;
         Rows.Page<AccountRow> page = rows.page(next, _ -> true, ROWS_PER_PAGE);
         page.rows().forEach(row -> sums.add(row.value().currency(), row.value().sums().balance()));
         next = page.next();
-        counted += page.rows().size();
-        large |= counted > MOST_AWAITED_ROWS;
         if (next.length > 0) return;
         lastTotals = sums.list();
-        lastBegan = began;
+        servesBefore = header.clock - began > SLOW_MICROS ? header.clock + RETRY_MICROS : began;
     }
 }

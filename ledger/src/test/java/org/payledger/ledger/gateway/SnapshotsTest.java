@@ -14,6 +14,8 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Total;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Store;
@@ -38,7 +40,7 @@ final class SnapshotsTest extends LedgerScript {
     }
 
     @Test
-    void aLargeShardIsCountedInTheBackgroundAndListedInBoundedPages() {
+    void aLargeShardIsCountedTooAndListedInBoundedPages() {
         long before = world.await(gateway.snapshot()).asOf();
         List<String> late = IntStream.iterate(0, i -> i + 1).mapToObj(i -> "late" + i)
                 .filter(id -> gateway.calls.shardOf(RowKeys.slotOf(RowKeys.account(id))) == 0).limit(110_000).toList();
@@ -55,19 +57,24 @@ final class SnapshotsTest extends LedgerScript {
         assertThat(listed).extracting(Balance::id).containsExactlyInAnyOrder(ann, shop, "funding:USD");
         assertThat(costs).hasSizeLessThan(10).allMatch(frames -> frames <= 12);
 
-        totals();
-        Arrays.fill(port.frames, 0);
-        world.await(counted.snapshot());
-        assertThat(port.frames[0]).isLessThan(5);
         raise(ann, 5000);
-        Janitor janitor = new Janitor(gateway, 0);
-        for (int second = 0; second < 120; second++) {
-            applied(transfer("funding:USD", late.get(second), 7));
-            janitor.run();
-            world.pass(1_000_000);
-            assertThat(totals().getFirst().amount().intValueExact()).isIn(0, 5000);
-        }
         assertThat(totals()).containsExactly(new Total(USD, Exact.valueOf(5000)));
+
+        // A count that outlasts its request, with postings on both sides of its cursor, serves the retry.
+        raise(ann, 2000);
+        Query.Recount slow = new Query.Recount(world.await(gateway.advanceTime(0)));
+        for (int page = 0; world.await(gateway.calls.read(0, slow)) instanceof Reply.Later; page++) {
+            world.pass(1_000_000);
+            applied(transfer("funding:USD", late.get(page), 7));
+        }
+        Arrays.fill(port.frames, 0);
+        assertThat(world.await(counted.snapshot()).totals()).containsExactly(new Total(USD, Exact.valueOf(7000)));
+        assertThat(port.frames[0]).isLessThan(5);
+
+        raise(ann, 1000);
+        world.pass(31_000_000);
+        world.await(gateway.advanceTime(0));
+        assertThat(totals()).containsExactly(new Total(USD, Exact.valueOf(8000)));
     }
 
     private List<Total> totals() {
