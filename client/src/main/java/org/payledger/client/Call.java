@@ -64,6 +64,10 @@ final class Call<T> {
         return rejectedBy;
     }
 
+    void countResend() {
+        transport.resends.increment();
+    }
+
     void giveUp(Problem problem) {
         finish(new Outcome.Unknown<>(problem));
     }
@@ -124,6 +128,7 @@ final class Call<T> {
         } else {
             pause = backoff(unsettledAttempts);
             unsettledAttempts++;
+            countResend();
         }
         if (transport.nodes().suffice(rejectedBy)) {
             expire();

@@ -61,6 +61,7 @@ abstract class Errand {
     /** Sends it again while a silent node still has it. */
     final void copy() {
         copies.incrementAndGet();
+        call.countResend();
         resent();
         send();
     }

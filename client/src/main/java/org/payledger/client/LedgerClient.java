@@ -91,6 +91,11 @@ public final class LedgerClient {
         return new LedgerClient(transport, dispatcher, ClientBuilder.positive(other));
     }
 
+    /** How many times this client has sent a request again because a node failed, fell silent or had no room. */
+    public long resends() {
+        return transport.resends.sum();
+    }
+
     /** Creates an account. Its id serves as the key: the same definition replays, and another is refused. */
     public CompletableFuture<Outcome<Account>> createAccount(NewAccount account) {
         return create(account, Shape.ACCOUNT, () -> {});

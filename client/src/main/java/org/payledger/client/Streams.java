@@ -43,6 +43,8 @@ final class Streams {
         final URI node;
         @Nullable
         Stream stream;
+        /** Its last stream never opened, so the next one takes no other's place until it has. */
+        boolean doubted;
         long restNanos = FIRST_REST_NANOS;
         long restUntilNanos = System.nanoTime();
 
@@ -183,7 +185,7 @@ final class Streams {
             Lane lane = lanes.get(i);
             boolean keep = i < reach && well < wanted && kept < 2 * wanted;
             Stream stream = tend(lane, keep);
-            if (stream == null || !keep) continue;
+            if (stream == null || !keep || (lane.doubted && !stream.hasOpened())) continue;
             kept++;
             if (!stream.isSilent()) well++;
             if (stream.hasOpened()) open.add(stream);
@@ -203,6 +205,7 @@ final class Streams {
             if (!keep || stuck) stream.retire();
             if (!stream.isClosed()) return stream;
             lane.stream = null;
+            lane.doubted = !stream.hasOpened();
             // A URL that connects but gives no stream is probably a gateway that never will, so it is asked ever less.
             lane.restNanos = stream.hasConnected() && !offered
                     ? Math.min(LONGEST_REST_NANOS, 2 * lane.restNanos)

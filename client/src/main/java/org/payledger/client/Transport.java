@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -33,6 +34,8 @@ final class Transport {
     private static final Duration LEAST_SILENCE = Duration.ofMillis(250);
     private static final Duration SILENCE_POLL = Duration.ofMillis(50);
 
+    /** Counts the times that a call was sent again after an attempt that may have been applied. */
+    final LongAdder resends = new LongAdder();
     private final Nodes nodes;
     private final Duration silence;
     private final Duration attemptTimeout;
@@ -185,6 +188,7 @@ final class Transport {
                     return;
                 }
                 sent++;
+                resends.increment();
             }
             sender.apply(second).thenAccept(this::end);
         }

@@ -5,22 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.payledger.client.FakeNode.problem;
 import static org.payledger.client.FakeNode.send;
 
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.payledger.client.model.Balance;
 
 class ReadsTest {
@@ -64,26 +56,10 @@ class ReadsTest {
     }
 
     @Test
-    void trustsTheGivenAuthorityAndNoOther(@TempDir Path dir) throws Exception {
-        char[] password = "password".toCharArray();
-        Path store = dir.resolve("node.p12");
-        Process keytool = new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool", "-genkeypair", "-alias",
-                "node", "-keyalg", "EC", "-dname", "CN=node", "-ext", "san=dns:localhost", "-keystore",
-                store.toString(),
-                "-storepass", "password").start();
-        assertThat(keytool.waitFor()).isZero();
-        KeyStore keys = KeyStore.getInstance(store.toFile(), password);
-        Path ca = Files.writeString(dir.resolve("ca.pem"), "-----BEGIN CERTIFICATE-----\n"
-                + Base64.getMimeEncoder().encodeToString(keys.getCertificate("node").getEncoded())
-                + "\n-----END CERTIFICATE-----\n");
-        KeyManagerFactory managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-        managers.init(keys, password);
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(managers.getKeyManagers(), null, null);
-        HttpsServer server = HttpsServer.create();
-        server.setHttpsConfigurator(new HttpsConfigurator(tls));
-
-        try (FakeNode node = new FakeNode(server, (asked, exchange) -> send(exchange, 200, "{\"partitions\":3}"))) {
+    void trustsTheGivenAuthorityAndNoOther() throws IOException {
+        Path ca = Certificate.LOCALHOST.pem();
+        try (FakeNode node = new FakeNode(Certificate.LOCALHOST.server(),
+                (asked, exchange) -> send(exchange, 200, "{\"partitions\":3}"))) {
             assertThat(LedgerClient.builder(List.of(node.url()), "secret").trust(ca).build().partitions()).isEqualTo(3);
             assertThatThrownBy(client(node).withTimeout(Duration.ofSeconds(1))::partitions)
                     .isInstanceOf(LedgerException.class);

@@ -10,22 +10,31 @@ import java.io.InputStreamReader;
 import java.net.URI;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A node on loopback that has streams. Whatever comes in a batch is applied. */
+/** A node on loopback that has streams. */
 final class StreamingNode implements AutoCloseable {
     /** The lines that it has read, but for those that ask for routes. */
     final Queue<JsonNode> lines = new ConcurrentLinkedQueue<>();
     /** Gives a result as {@link FakeNode#applied} does, or null to leave the line unanswered. */
     volatile Function<JsonNode, @Nullable String> script = line -> FakeNode.applied(line.path("key").asString());
+    /** Gives the result for each key of a batch. */
+    volatile Function<String, String> batches = FakeNode::applied;
     volatile String slots = "[]";
+    /** How many streams have been opened to it. */
+    final AtomicInteger streams = new AtomicInteger();
     private final FakeNode node;
 
     StreamingNode() throws IOException {
-        node = new FakeNode(HttpServer.create(),
-                (asked, exchange) -> FakeNode.sendResults(exchange, asked, FakeNode::applied), this::stream);
+        this(HttpServer.create());
+    }
+
+    StreamingNode(HttpServer server) throws IOException {
+        node = new FakeNode(server,
+                (asked, exchange) -> FakeNode.sendResults(exchange, asked, batches), this::stream);
     }
 
     URI url() {
@@ -34,6 +43,7 @@ final class StreamingNode implements AutoCloseable {
 
     private void stream(HttpExchange exchange) throws IOException {
         try (exchange) {
+            streams.incrementAndGet();
             exchange.sendResponseHeaders(200, 0);
             var in = new BufferedReader(new InputStreamReader(exchange.getRequestBody(), UTF_8));
             for (String text = in.readLine(); text != null; text = in.readLine()) {

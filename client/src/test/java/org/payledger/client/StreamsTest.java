@@ -76,6 +76,7 @@ class StreamsTest {
         };
         transferAll("k", 300);
         assertThat(nodes).allMatch(node -> !node.lines.isEmpty());
+        assertThat(client.resends()).isPositive();
     }
 
     @Test

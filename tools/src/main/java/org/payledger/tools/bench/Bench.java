@@ -79,13 +79,13 @@ final class Bench implements AutoCloseable {
 
     private Sender sender(LoadClient client, int batch, boolean minimal) {
         return workload.client()
-                ? new ClientSender(ledger, client.loop(), minimal)
+                ? new ClientSender(ledger, client.loop(), minimal, clients.isEmpty())
                 : new HttpSender(client, signer, batch, workload.linger(), minimal);
     }
 
     /** The final balances are many small reads, which cost the nodes least on the Java client's streams. */
     private Sender reader(LoadClient client) {
-        return new ClientSender(ledger, client.loop(), false);
+        return new ClientSender(ledger, client.loop(), false, false);
     }
 
     Mismatches mismatches() {
@@ -137,6 +137,7 @@ final class Bench implements AutoCloseable {
             Tally total = new Tally(0, 0);
             runs.forEach(run -> total.add(run.join()));
             tallies.add(total);
+            mismatches.judgeMarks(total);
             return StepReport.of(step, total, before.join(), after.join());
         }
     }

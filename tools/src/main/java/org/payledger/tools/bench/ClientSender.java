@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.Outcome;
@@ -18,34 +19,35 @@ import org.payledger.tools.processor.model.Event;
 import org.payledger.tools.processor.model.Fact;
 
 /**
- * Makes one call of the Java client for each request. The client does not tell of its own retries, so any first answer
- * may be a replay.
+ * Makes one call of the Java client for each request. The client counts its resends but does not say of which call, so
+ * a write counts as resent if the count rose while it was pending.
  *
  * @param minimal asks for only the id of each payment
+ * @param reportsResends true for one of the senders that share a client
  */
-record ClientSender(LedgerClient client, Executor loop, boolean minimal) implements Sender {
+record ClientSender(LedgerClient client, Executor loop, boolean minimal, boolean reportsResends) implements Sender {
     @Override
     public void open(NewAccount account, Consumer<Answer> done) {
-        write(client.createAccountForId(account, () -> {}), 201, Body::ofId, done);
+        write(() -> client.createAccountForId(account, () -> {}), 201, Body::ofId, done);
     }
 
     @Override
     public void pay(String key, NewPayment payment, Consumer<Answer> done) {
-        if (minimal) write(client.payForId(key, payment), 201, Body::ofId, done);
+        if (minimal) write(() -> client.payForId(key, payment), 201, Body::ofId, done);
         else
-            write(client.pay(key, payment), 201, Body::of, done);
+            write(() -> client.pay(key, payment), 201, Body::of, done);
     }
 
     @Override
     public void transfer(String key, NewTransfer transfer, Consumer<Answer> done) {
-        write(client.transfer(key, transfer), 201, Body::of, done);
+        write(() -> client.transfer(key, transfer), 201, Body::of, done);
     }
 
     @Override
     public void announce(Event event, Consumer<Answer> done) {
         Fact fact = event.fact();
         Fact.Part part = fact.kind().part();
-        write(client.report(new Notification(event.id(), fact.kind().wireName(), event.charge().payment(), null,
+        write(() -> client.report(new Notification(event.id(), fact.kind().wireName(), event.charge().payment(), null,
                 part == Fact.Part.REFUND ? fact.subject() : null, part == Fact.Part.DISPUTE ? fact.subject() : null,
                 part == Fact.Part.PAYMENT ? null : fact.amount())), 200, _ -> Body.NONE, done);
     }
@@ -72,14 +74,15 @@ record ClientSender(LedgerClient client, Executor loop, boolean minimal) impleme
 
     @Override
     public long resends() {
-        return 0;
+        return reportsResends ? client.resends() : 0;
     }
 
-    private <T> void write(CompletableFuture<Outcome<T>> call, int success, Function<T, Body> body,
+    private <T> void write(Supplier<CompletableFuture<Outcome<T>>> call, int success, Function<T, Body> body,
             Consumer<Answer> done) {
-        call.thenAcceptAsync(outcome -> done.accept(switch (outcome) {
+        long resendsBefore = client.resends();
+        call.get().thenAcceptAsync(outcome -> done.accept(switch (outcome) {
             case Outcome.Applied<T>(T value, boolean replayed) ->
-                new Answer(success, replayed, true, 0, body.apply(value));
+                new Answer(success, replayed, replayed && client.resends() > resendsBefore, 0, body.apply(value));
             case Outcome.Refused<T>(Problem problem) -> failed(problem);
             case Outcome.Unknown<T>(Problem problem) -> failed(problem);
         }), loop);

@@ -71,6 +71,11 @@ final class Driver implements Traffic.Meter {
         }
     }
 
+    @Override
+    public void markedAsReplay() {
+        tally.markedAsReplays++;
+    }
+
     private final class Run {
         private final CompletableFuture<Tally> done = new CompletableFuture<>();
         private final Step step;

@@ -23,6 +23,16 @@ final class Mismatches {
         else if (wrong++ < ENOUGH) first.add(what + ", but got " + answer);
     }
 
+    /**
+     * A first answer may be marked as a replay during a fault, and at no other time. A step that had to send nothing
+     * again has met no fault.
+     */
+    void judgeMarks(Tally step) {
+        if (step.markedAsReplays > 0 && step.resends == 0) {
+            add("expected no first answer to be marked as a replay while no node fails", step.markedAsReplays);
+        }
+    }
+
     synchronized Written written() {
         return new Written(wrong, givenUp, first());
     }

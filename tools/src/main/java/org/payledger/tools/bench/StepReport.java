@@ -16,9 +16,11 @@ import org.payledger.tools.cli.Output;
  * @param latencies one row for each kind of request, payments first, and a last one for all together
  * @param unsent payments that were due but never sent, because the cluster was too far behind
  * @param resent requests sent again after a lost connection, a timeout, a 429 or a 503, warm-up included
+ * @param markedAsReplays first answers that had {@code Idempotent-Replayed}, as they may during a fault
  * @param serverCpuMicros for each payment, over all nodes and with the rest of the mix included
  */
 record StepReport(int offered, long seconds, long paymentsPerSecond, List<Latency> latencies, long unsent, long resent,
+        long markedAsReplays,
         @Nullable Double serverCpuMicros, @Nullable Double generatorCpuMicros) {
     record Latency(String request, long count, double p50Ms, double p90Ms, double p99Ms, double p999Ms, double maxMs) {
         static Latency of(String request, Histogram micros) {
@@ -38,7 +40,8 @@ record StepReport(int offered, long seconds, long paymentsPerSecond, List<Latenc
         latencies.add(Latency.of("all", tally.overall()));
         return new StepReport(step.rate(), step.measured().toSeconds(),
                 tally.payments * 1000 / step.measured().toMillis(), latencies,
-                tally.unsent, tally.resends, microsEach(before.servers(), after.servers(), tally.payments),
+                tally.unsent, tally.resends, tally.markedAsReplays,
+                microsEach(before.servers(), after.servers(), tally.payments),
                 microsEach(before.generator(), after.generator(), tally.payments));
     }
 
@@ -65,6 +68,7 @@ record StepReport(int offered, long seconds, long paymentsPerSecond, List<Latenc
                 paymentsPerSecond,
                 latencies.getFirst().p50Ms(), latencies.getFirst().p99Ms(), latencies.getLast().maxMs())
                 + (unsent > 0 ? ", " + unsent + " never sent" : "") + (resent > 0 ? ", " + resent + " resent" : "")
+                + (markedAsReplays > 0 ? ", " + markedAsReplays + " first answers marked as replays" : "")
                 + (serverCpuMicros == null ? "" : ", server CPU " + serverCpuMicros + " us/payment")
                 + (generatorCpuMicros == null ? "" : ", own CPU " + generatorCpuMicros + " us/payment");
     }

@@ -12,7 +12,7 @@ final class Tally {
     private static final int DIGITS = 3;
 
     /** A tally as text, with each histogram whole, so that percentiles can be taken over several generators. */
-    record Written(Map<Kind, String> latencies, long payments, long unsent, long resends) {}
+    record Written(Map<Kind, String> latencies, long payments, long unsent, long resends, long markedAsReplays) {}
 
     private final long fromNanos;
     private final long untilNanos;
@@ -22,6 +22,8 @@ final class Tally {
     /** Payments that were due but never sent, because too many were outstanding. */
     long unsent;
     long resends;
+    /** First answers that said that they were replays. */
+    long markedAsReplays;
 
     Tally(long fromNanos, long untilNanos) {
         this.fromNanos = fromNanos;
@@ -58,7 +60,7 @@ final class Tally {
             int length = histogram.encodeIntoByteBuffer(bytes);
             texts.put(kind, Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length)));
         });
-        return new Written(texts, payments, unsent, resends);
+        return new Written(texts, payments, unsent, resends, markedAsReplays);
     }
 
     static Tally read(Written written) {
@@ -68,6 +70,7 @@ final class Tally {
         tally.payments = written.payments();
         tally.unsent = written.unsent();
         tally.resends = written.resends();
+        tally.markedAsReplays = written.markedAsReplays();
         return tally;
     }
 
@@ -76,5 +79,6 @@ final class Tally {
         payments += other.payments;
         unsent += other.unsent;
         resends += other.resends;
+        markedAsReplays += other.markedAsReplays;
     }
 }

@@ -33,6 +33,9 @@ final class Traffic {
         void sent(Kind kind);
 
         void answered(Kind kind, long dueNanos);
+
+        /** The answer to a write that was sent only once said that it was a replay. */
+        void markedAsReplay();
     }
 
     private final int loop;
@@ -125,8 +128,9 @@ final class Traffic {
                 : payment.matches(body, 0, customerId, merchantId, workload.currency());
     }
 
-    private static boolean isFirstSuccess(Answer answer) {
-        return answer.status() == 201 && (answer.resent() || !answer.replayed());
+    private boolean isFirstSuccess(Answer answer) {
+        if (answer.replayed() && !answer.resent()) meter.markedAsReplay();
+        return answer.status() == 201;
     }
 
     private NewPayment request(Payment payment, String customerId, String merchantId) {

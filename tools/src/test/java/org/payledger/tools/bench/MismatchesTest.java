@@ -20,4 +20,15 @@ class MismatchesTest {
         assertThat(mismatches.givenUp()).isEqualTo(2 - wrong);
         assertThat(mismatches.count()).isEqualTo(2);
     }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "1, 0, 1", "1, 1, 0"})
+    void aFirstAnswerMayBeMarkedAsAReplayOnlyDuringAFault(int marked, int resends, int wrong) {
+        var step = new Tally(0, 0);
+        step.markedAsReplays = marked;
+        step.resends = resends;
+        var mismatches = new Mismatches();
+        mismatches.judgeMarks(step);
+        assertThat(mismatches.wrong()).isEqualTo(wrong);
+    }
 }

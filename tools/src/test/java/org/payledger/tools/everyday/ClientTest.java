@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -126,5 +129,32 @@ class ClientTest {
                 .hasMessageStartingWith("forbidden");
         client.revokeApiKey(key.id());
         assertThat(client.apiKeys()).isNotEmpty().extracting(ApiKey::id).doesNotContain(key.id());
+    }
+
+    @Test
+    void aRefusalIsRecordedAndNeverGivenForAKeyThatHasPaid() {
+        String payment = client.pay(customer, new NewPayment(customer, merchant, 5, 0, "EUR")).join().orThrow().id();
+        String tail = payment.substring(payment.indexOf('_'));
+        List<Function<String, CompletableFuture<? extends Outcome<?>>>> writes = new ArrayList<>();
+        for (String account : List.of("nobody", "fees:EUR", "fees:XXZ", "owed:nobody", "funding:USD", "", merchant)) {
+            writes.add(key -> client.pay(key, new NewPayment(account, merchant, 1, 0, "EUR")));
+            writes.add(key -> client.transfer(key, new NewTransfer(account, customer, 1L << 50, "EUR")));
+            writes.add(key -> client.placeHold(key, new NewHold(customer, account, 1, "USD")));
+        }
+        for (String id : List.of("junk", "..", "", "hold" + tail, "txn" + tail, "pay_ffff" + tail.substring(5),
+                "hold_ffff" + tail.substring(5), payment)) {
+            writes.add(key -> client.refund(key, new NewRefund(id, 1_000)));
+            writes.add(key -> client.reverse(key, new NewReversal(id)));
+            writes.add(key -> client.captureHold(key, id, new Capture(1, 0)));
+            writes.add(key -> client.voidHold(key, id));
+        }
+        for (var write : writes) {
+            assertThat(write.apply(customer).join()).isInstanceOf(Outcome.Unknown.class);
+            String key = UUID.randomUUID().toString();
+            if (write.apply(key).join() instanceof Outcome.Refused<?> refused) {
+                assertThat(client.pay(key, new NewPayment(customer, merchant, 1, 0, "EUR")).join())
+                        .as("after %s", refused).isInstanceOf(Outcome.Unknown.class);
+            }
+        }
     }
 }
