@@ -97,9 +97,9 @@ class AdmissionTest {
 
     @Test
     void servesABurstFromIdleInOrderWithNoRefusal() {
-        offer("a", 200 * PEAK);
-        run(300, 5, () -> {});
-        assertThat(finished).hasSize(200 * PEAK);
+        offer("a", 500 * PEAK);
+        run(600, 5, () -> {});
+        assertThat(finished).hasSize(500 * PEAK);
     }
 
     @Test
@@ -108,6 +108,16 @@ class AdmissionTest {
         assertThat(refused).isZero();
         run(3000, 5, () -> offer("a", PEAK / 2));
         assertThat(finished).hasSizeGreaterThan(3500 * PEAK / 2);
+    }
+
+    @Test
+    void opensUpAgainAfterALongOutage() {
+        run(3000, 50_000, () -> offer("a", PEAK / 2));
+        assertThat(refused).isPositive();
+        run(1000, 5, () -> offer("a", PEAK / 2));
+        run(1000, 5, () -> offer("a", PEAK / 2));
+        assertThat(refused).isZero();
+        assertThat(finished).allMatch(request -> request.startedMillis == request.arrivedMillis);
     }
 
     @Test

@@ -138,6 +138,22 @@ final class RoutingTest {
     }
 
     @Test
+    void whenEveryOtherNodeIsSilentFramesFailAndAreNotMultiplied() {
+        IntStream.range(10, 30).forEach(shard -> await(send(50, shard), ofSeconds(1)));
+        List<SimulatedProcess> others = new ArrayList<>(processes);
+        others.remove(50);
+        others.forEach(SimulatedProcess::pause);
+        submitted = 0;
+        var frames = IntStream.range(10, 30).mapToObj(shard -> send(50, shard)).toList();
+        assertThat(frames).allSatisfy(
+                frame -> assertThatThrownBy(() -> await(frame, ofSeconds(4))).isInstanceOf(Unavailable.class));
+        others.forEach(SimulatedProcess::resume);
+        simulation.scheduler().runFor(ofSeconds(5));
+        assertThat(submitted).isLessThan(2 * frames.size());
+        assertThat(longestWait(List.of(), 2, 100)).isLessThan(ofMillis(100));
+    }
+
+    @Test
     void aFrameGoesRoundALinkThatIsCut() {
         simulation.network().cut(1, 0);
         assertThat(await(send(1, 0), ofSeconds(1))).containsExactly(0);
@@ -164,6 +180,8 @@ final class RoutingTest {
         processes.get(sweepers.getFirst()).resume();
         simulation.scheduler().runFor(ofSeconds(5));
         assertThat(sweep(ofMillis(100))).isEqualTo(sweepers.getFirst());
+        sweepers.forEach(node -> simulation.machine(node).kill());
+        assertThatThrownBy(() -> sweep(ofSeconds(4))).isInstanceOf(Unavailable.class);
     }
 
     @Test
