@@ -26,9 +26,6 @@ monotonic one may stand still in a suspended machine. A node reads one list twic
 answers, so the reads spread over the shards. The lease is two seconds and not one so that a saturated node, whose reads are
 slow, seldom loses it. That length is a judgement, and was not measured under overload.
 
-While a shard is down, a revocation is in force wherever another shard can be reached, but its answer is 503. Answering 200
-would be a guess: that shard may be alive behind a partition, with a node that still takes payments.
-
 `GET /v1/status` and `GET /v1/cluster` pass on the last known keys when no shard answers, since that is when an operator needs them.
 
 On three real nodes, one was paused, an admin key was revoked through another (2.2 s), and a payout and a new admin key were
@@ -38,6 +35,30 @@ A forced quorum on shard 0 can lose a revocation. So a node prefers another shar
 the list names and the table lacks as revoked.
 
 Changes to keys do not rely on the lease at all. The caller's key is looked up in the very table that the compare-and-set replaces.
+
+## While a shard is down
+
+Under that rule a revocation answered 503 while any shard was down, which is just when an operator may need one. Answering 200
+would have been a guess: the shard may be alive behind a partition, with a node that leases from it and takes payments.
+
+The shards that give a lease and those that record a revocation must overlap, so whatever a revocation can do without, a lease cannot
+rest on alone.
+
+| A lease needs | A revocation needs | Against |
+|---|---|---|
+| Any one shard | Every shard | The fault above |
+| Shard 0 | Shard 0 | Its loss stops every payment |
+| Any two shards | All but one | Shards share nodes, so they go down several at a time |
+| Half of the nodes | Most of the nodes | A new protocol between nodes, whose witnesses can lose their disks, and hundreds of calls for each lease in a large cluster |
+| **Shard 0, or half of the shards and four at most** | **Shard 0, and all but fewer than that** | A node that reaches neither now refuses the few payments that its shards could have served |
+
+One case cannot be cured. When a cluster splits into two equal halves, neither can tell a dead half from one that is cut off. So either
+the half without shard 0 stops taking payments, or the half with it cannot promise a revocation. Payments win, and the 503 says that the key is
+revoked, which shards are silent, and when it could still work. The rule counts shards and not nodes, so six nodes in two cells are
+in that case as soon as one cell has lost two nodes.
+
+A list that missed a revocation, or that belongs to a new shard, is completed by the next node that reads it. The quorum follows the
+number of shards, so a part of the cluster that was cut off before shards were added still goes by its smaller quorum. That is not closed.
 
 ## Restored keys
 

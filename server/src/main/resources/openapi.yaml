@@ -665,9 +665,10 @@ paths:
       operationId: revokeApiKey
       summary: Revoke an API key (admin)
       description: >-
-        It takes two seconds. Once it has succeeded, no node accepts the key. While a shard has no majority it is 503,
-        though every node that reaches another shard refuses the key. Sending it again gives the same answer. The last
-        admin key that works cannot be revoked.
+        It takes two seconds. Once it has succeeded, no node accepts the key. It needs shard 0 and more than half of
+        all shards, with at most three down. Otherwise it is 503, and the detail says if the key was revoked and which
+        shards might still accept it. Sending it again gives the same answer. The last admin key that works cannot be
+        revoked.
       parameters:
         - $ref: '#/components/parameters/id'
       responses:

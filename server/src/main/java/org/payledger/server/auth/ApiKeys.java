@@ -72,7 +72,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         this.cache = new KeyCache(cacheFile);
         this.loop = loop;
         this.gateway = gateway;
-        revocations = new Revocations(loop, gateway, this::noteRevoked);
+        revocations = new Revocations(loop, gateway, this::noteRevoked,
+                () -> copy.table().retired().stream().map(ApiKey::number).toList());
         cache.load().ifPresent(register -> copy = copyOf(register));
     }
 
@@ -106,6 +107,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     @Override
     public CompletableFuture<?> lookFor(String key) {
+        if (isRevoked(Secrets.hash(key))) return CompletableFuture.failedFuture(Problem.unauthorized(REVOKED));
         if (permissionOf(key) != Permission.PUBLIC) return revocations.confirm().thenRun(() -> explainRefusal(key));
         return lookForUnknown(key).thenCompose(_ -> confirmIfKnown(key)).thenRun(() -> explainRefusal(key));
     }
@@ -114,12 +116,14 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         return permissionOf(key) == Permission.PUBLIC ? CompletableFuture.completedFuture(true) : revocations.confirm();
     }
 
+    private boolean isRevoked(String hash) {
+        return revoked.contains(ApiKey.numberOf(hash)) || copy.table().revoked().contains(hash);
+    }
+
     private void explainRefusal(String key) {
         String hash = Secrets.hash(key);
-        KeyTable table = copy.table();
-        if (table.revoked().contains(hash) || revoked.contains(ApiKey.numberOf(hash)))
-            throw Problem.unauthorized(REVOKED);
-        if (table.off().contains(hash)) {
+        if (isRevoked(hash)) throw Problem.unauthorized(REVOKED);
+        if (copy.table().off().contains(hash)) {
             throw Problem.unauthorized("the API key in Authorization came from a backup, and is off until an admin"
                     + " turns it on");
         }

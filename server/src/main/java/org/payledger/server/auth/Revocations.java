@@ -2,11 +2,16 @@ package org.payledger.server.auth;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
@@ -16,16 +21,21 @@ import org.payledger.server.http.Problem;
 
 /**
  * Makes a revocation bind every node, even one that is paused or cut off. Every shard keeps a list of the revoked keys.
- * A node trusts its keys only under a <b>lease</b>, which runs from the start of its last read of any one list. A
- * revocation is acknowledged a lease after every list has it. So payments need no particular shard, and no read of
- * their own.
+ * A node trusts its keys only under a <b>lease</b>, which runs from the start of a read of shard 0's list, or of a
+ * {@linkplain #quorum quorum} of the others. A revocation is acknowledged a lease after shard 0's list has it, and so
+ * many others that the rest make no quorum. So payments need no particular shard, and no read of their own.
  */
 final class Revocations {
     static final long LEASE_MILLIS = 2000;
     private static final long RENEW_MILLIS = 500;
-    /** How often a node whose lease has run out tries another shard, while callers wait. */
+    /** How often a node whose lease has run out tries other shards, while callers wait. */
     private static final long TICK_MILLIS = 100;
     private static final long PATIENCE_MILLIS = 2000;
+    /** Each node of a large cluster reads this many lists twice a second. */
+    private static final int LARGEST_QUORUM = 4;
+    private static final int READS_PER_CHANGE = 4;
+    /** More than a table remembers, so that nodes whose copies differ do not push each other's keys out. */
+    private static final int LONGEST_LIST = 2 * KeyTable.MAX_KEYS;
     private static final String REGISTER = "revoked_api_keys";
     private static final Codec<Listed> CODEC = Codec.of(Listed.class);
 
@@ -51,47 +61,68 @@ final class Revocations {
     /** Callers who wait for a read with this number or a later one, which therefore began after they came. */
     private record Waiters(long firstRead, CompletableFuture<Boolean> confirmed) {}
 
+    private record Read(long number, Moment began, int quorum, Set<Integer> answered) {}
+
     private final EventLoop loop;
     private final Gateway gateway;
     private final Consumer<List<Long>> onRead;
+    private final Supplier<List<Long>> latest;
     private volatile Moment leasedAt = new Moment(0, 0);
     private volatile boolean closed;
 
     // Only on the loop.
     private final ArrayDeque<Waiters> waiting = new ArrayDeque<>();
     private Moment askedAt = new Moment(0, 0);
-    private int shard;
+    /** All shards but 0, whose list adds nothing to its table and loses the same revocations in a forced quorum. */
+    private List<Integer> others = new ArrayList<>();
     private long reads;
     private long lastAnswered;
 
-    /** @param onRead is told of each list before the lease is renewed */
-    Revocations(EventLoop loop, Gateway gateway, Consumer<List<Long>> onRead) {
+    /**
+     * @param onRead is told of each list before the lease is renewed
+     * @param latest the keys that were revoked last, as far as this node's copy of the table goes
+     */
+    Revocations(EventLoop loop, Gateway gateway, Consumer<List<Long>> onRead, Supplier<List<Long>> latest) {
         this.loop = loop;
         this.gateway = gateway;
         this.onRead = onRead;
-        // Shard 0's list adds nothing to its table, and would have lost the same revocations in a forced quorum.
-        shard = 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateway.shards() - 1));
+        this.latest = latest;
+    }
+
+    /** Half of the shards, so that payments go on when shard 0 takes the other half down with it. */
+    private static int quorum(int shards) {
+        return Math.min(Math.ceilDiv(shards, 2), LARGEST_QUORUM);
     }
 
     /** Completes once no node accepts the key in a request that begins later. */
     CompletableFuture<?> publish(Gateway caller, ApiKey key) {
-        return CompletableFuture.allOf(IntStream.range(0, caller.shards())
-                .mapToObj(each -> add(caller, each, key.number()).exceptionally(_ -> {
-                    throw Problem.unavailable("the key is revoked, but shard " + each + " has not recorded that, so a"
-                            + " node that is cut off with it may still accept the key; send this again");
+        int shards = caller.shards();
+        Set<Integer> missing = new ConcurrentSkipListSet<>(IntStream.range(0, shards).boxed().toList());
+        var recorded = new CompletableFuture<Boolean>();
+        CompletableFuture.allOf(IntStream.range(0, shards)
+                .mapToObj(shard -> add(caller, shard, List.of(key.number())).thenRun(() -> {
+                    missing.remove(shard);
+                    if (!missing.contains(0) && missing.size() < quorum(shards)) recorded.complete(true);
                 })).toArray(CompletableFuture[]::new))
-                .thenCompose(_ -> new CompletableFuture<Boolean>().completeOnTimeout(true, LEASE_MILLIS,
-                        TimeUnit.MILLISECONDS));
+                .whenComplete((_, _) -> recorded.completeExceptionally(unconfirmed(missing)));
+        return recorded.thenCompose(_ -> new CompletableFuture<Boolean>().completeOnTimeout(true, LEASE_MILLIS,
+                TimeUnit.MILLISECONDS));
     }
 
-    private static CompletableFuture<Boolean> add(Gateway caller, int shard, long number) {
+    private static Problem unconfirmed(Set<Integer> missing) {
+        return Problem.unavailable("the key is revoked for good, but the shards " + missing + " did not answer. If they"
+                + " are down, the key stops working within two seconds. If they are running behind a partition, it"
+                + " works there until that heals or their nodes are stopped. Send this again to be sure");
+    }
+
+    private static CompletableFuture<Boolean> add(Gateway caller, int shard, List<Long> numbers) {
         return caller.register(shard, REGISTER).thenCompose(read -> {
-            List<Long> numbers = Listed.in(read);
-            if (numbers.contains(number)) return CompletableFuture.completedFuture(true);
+            List<Long> listed = Listed.in(read);
+            if (Set.copyOf(listed).containsAll(numbers)) return CompletableFuture.completedFuture(true);
             Listed longer = new Listed(
-                    Stream.concat(Stream.of(number), numbers.stream()).limit(KeyTable.MAX_KEYS).toList());
+                    Stream.concat(numbers.stream(), listed.stream()).distinct().limit(LONGEST_LIST).toList());
             return caller.compareAndSet(shard, REGISTER, read.version(), CODEC.encode(longer))
-                    .thenCompose(_ -> add(caller, shard, number));
+                    .thenCompose(_ -> add(caller, shard, numbers));
         });
     }
 
@@ -105,7 +136,7 @@ final class Revocations {
         return CompletableFuture.supplyAsync(this::join, loop).thenCompose(confirmed -> confirmed)
                 .thenApply(confirmed -> {
                     if (confirmed) return true;
-                    throw Problem.unavailable("this node reaches no shard, and cannot tell whether the key is revoked");
+                    throw Problem.unavailable("this node reaches too few shards to tell whether the key is revoked");
                 });
     }
 
@@ -129,19 +160,38 @@ final class Revocations {
         loop.schedule(this::run, tickNanos - Math.floorMod(System.nanoTime(), tickNanos), TimeUnit.NANOSECONDS);
     }
 
+    /** Asks the shards that answered last. After a read that gave no lease, it asks shard 0 and some others too. */
     private void read() {
-        if (lastAnswered < reads) shard++;
-        long number = ++reads;
-        Moment began = Moment.now();
-        askedAt = began;
-        gateway.register(Math.floorMod(shard, gateway.shards()), REGISTER).thenAccept(register -> {
-            onRead.accept(Listed.in(register));
-            if (number < lastAnswered) return;
-            lastAnswered = number;
-            leasedAt = began;
-            while (!waiting.isEmpty() && waiting.getFirst().firstRead <= number)
-                waiting.removeFirst().confirmed.complete(true);
-        });
+        int shards = gateway.shards();
+        if (others.size() != shards - 1) {
+            others = new ArrayList<>(IntStream.range(1, shards).boxed().toList());
+            Collections.shuffle(others);
+        }
+        // Every list is read now and then, so that one that has missed a revocation is completed.
+        if (reads % READS_PER_CHANGE == 0) Collections.rotate(others, -1);
+        boolean widely = lastAnswered < reads || others.isEmpty();
+        Read read = new Read(++reads, Moment.now(), quorum(shards), new HashSet<>());
+        askedAt = read.began;
+        List<Integer> asked = new ArrayList<>(
+                others.subList(0, Math.min(others.size(), (widely ? 2 : 1) * read.quorum)));
+        Collections.rotate(others, -asked.size());
+        if (widely) asked.add(0);
+        for (int shard : asked)
+            gateway.register(shard, REGISTER).thenAccept(register -> heard(read, shard, Listed.in(register)));
+    }
+
+    private void heard(Read read, int shard, List<Long> listed) {
+        onRead.accept(listed);
+        if (others.remove(Integer.valueOf(shard))) others.addFirst(shard);
+        List<Long> known = latest.get();
+        // If this fails, a later read of the list tries again.
+        if (!Set.copyOf(listed).containsAll(known)) add(gateway, shard, known);
+        read.answered.add(shard);
+        if (read.number <= lastAnswered || (shard != 0 && read.answered.size() < read.quorum)) return;
+        lastAnswered = read.number;
+        leasedAt = read.began;
+        while (!waiting.isEmpty() && waiting.getFirst().firstRead <= read.number)
+            waiting.removeFirst().confirmed.complete(true);
     }
 
     void close() {

@@ -10,11 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
@@ -75,8 +79,12 @@ class ApiKeysTest {
                     .map(Route::path).containsExactlyInAnyOrder("/health", "/metrics", "/openapi.yaml",
                             "/v1/notifications", "/v1/notifications/batch");
             for (Route route : node.routes.all()) {
-                // A stream takes its connection with it, so StreamTest checks its keys.
-                if (route.permission() == Permission.PUBLIC || route.path().equals("/v1/stream")) continue;
+                if (route.permission() == Permission.PUBLIC) continue;
+                if (route.path().equals("/v1/stream")) {
+                    // An open stream takes its connection with it, and each of its calls is checked as a request is.
+                    assertThat(route.permission()).isEqualTo(Permission.READ);
+                    continue;
+                }
                 String method = route.method().name();
                 String path = route.path().replaceAll("\\{\\w+}", "0");
                 boolean admin = path.startsWith("/v1/api_keys");
@@ -86,6 +94,7 @@ class ApiKeysTest {
                         .isEqualTo(admin || writes);
                 assertThat(node.call(method, path, "", bearer(writer)).status() == 403).as(path).isEqualTo(admin);
             }
+            assertThat(node.call("POST", "/v1/stream", "", bearer("wrong")).status()).isEqualTo(401);
         }
     }
 
@@ -122,6 +131,51 @@ class ApiKeysTest {
             distant.down().remove(1);
             assertThat(List.of(status(away, secret), status(away, ROOT_KEY))).containsExactly(401, 200);
         }
+    }
+
+    /** The far node is cut off together with the shard that misses the revocation, which is up and could take payments. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "3, 2", "5, 1 3", "40, 7 8 39"})
+    void aRevocationSucceedsAndBindsWhileOtherShardsAreDown(int shards, String missing) {
+        List<Integer> cutOff = Stream.of(missing.split(" ")).map(Integer::valueOf).toList();
+        MemoryLedger whole = new MemoryLedger(shards);
+        MemoryLedger distant = whole.seenFromElsewhere();
+        try (TestNode near = new TestNode(whole, here); TestNode far = new TestNode(distant, there)) {
+            Answer key = create(near, "read-write");
+            String path = "/v1/api_keys/" + key.text("id");
+            assertThat(statusOfAnInvalidWrite(far, key.text("secret"))).isEqualTo(400);
+            whole.down().addAll(cutOff);
+            IntStream.range(0, shards).filter(shard -> !cutOff.contains(shard)).forEach(distant.down()::add);
+
+            assertThat(near.call("DELETE", path, "", bearer(ROOT_KEY)).status()).isEqualTo(200);
+            assertThat(statusOfAnInvalidWrite(far, key.text("secret"))).isEqualTo(503);
+            distant.down().retainAll(List.of(0));
+            assertThat(statusOfAnInvalidWrite(far, key.text("secret"))).isEqualTo(401);
+            assertThat(statusOfAnInvalidWrite(far, ROOT_KEY)).as("with only shard 0 down").isEqualTo(400);
+        }
+    }
+
+    /** Half of the shards go on taking payments without shard 0, so the rest cannot promise what they do. */
+    @Test
+    void aRevocationThatHalfOfTheShardsMissSaysSoAndFinishesByItself() throws InterruptedException {
+        MemoryLedger distant = ledger.seenFromElsewhere();
+        try (TestNode near = new TestNode(ledger, here); TestNode far = new TestNode(distant, there)) {
+            Answer key = create(near, "read-write");
+            assertThat(statusOfAnInvalidWrite(far, key.text("secret"))).isEqualTo(400);
+            ledger.down().add(1);
+            distant.down().add(0);
+            Answer unsure = near.call("DELETE", "/v1/api_keys/" + key.text("id"), "", bearer(ROOT_KEY));
+            assertThat(unsure.status()).isEqualTo(503);
+            assertThat(unsure.text("detail")).contains("the key is revoked", "shards [1]");
+            ledger.down().clear();
+            while (statusOfAnInvalidWrite(far, key.text("secret")) != 401)
+                Thread.sleep(50);
+        }
+    }
+
+    /** It is 400 if the key is accepted, and needs no shard for that. */
+    private static int statusOfAnInvalidWrite(TestNode node, String key) {
+        return node.call("POST", "/v1/payments", "{}", bearer(key)).status();
     }
 
     /** The other node's lease has not run out, as the revocation is not acknowledged while a shard is down. */
