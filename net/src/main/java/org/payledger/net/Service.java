@@ -17,5 +17,7 @@ public enum Service {
     /** The network's own questions about calls that may have been lost. */
     INQUIRY,
     /** The network's own word that a node has fallen silent. */
-    SUSPICION
+    SUSPICION,
+    /** What replicas have made of their log, when they differ. */
+    DIGESTS
 }

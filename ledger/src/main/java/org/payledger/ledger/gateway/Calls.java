@@ -229,7 +229,11 @@ final class Calls {
             saw(replies.open(frame));
             for (; next < waiting.length; next++) {
                 if (!replies.hasMore()) throw new Unavailable("the answers were too large to be sent together", true);
-                waiting[next].receive(replies.next(), replies);
+                ReplyReader.Kind kind = replies.next();
+                RuntimeException failure = replies.failure();
+                if (failure == null) waiting[next].receive(kind, replies);
+                else
+                    waiting[next].fail(failure);
             }
         } catch (RuntimeException failure) {
             fail(waiting, next, failure);

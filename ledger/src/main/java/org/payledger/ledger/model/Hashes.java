@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-/** The ledger's hash functions. All but {@link #quick} are part of the storage format. */
+/** The ledger's hash functions. All are part of the storage format. */
 public final class Hashes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -20,13 +20,13 @@ public final class Hashes {
         }
     }
 
-    /** For small tables in memory. Not cryptographic. */
+    /** For tables in memory, and the digest of what a shard has written. Not cryptographic. */
     public static long quick(byte[] bytes, int from, int length) {
         int end = from + length;
         long hash = length;
         if (length < Long.BYTES) {
             for (int at = from; at < end; at++) {
-                hash = hash << Byte.SIZE ^ bytes[at];
+                hash = hash << Byte.SIZE | (bytes[at] & 0xFF);
             }
             return mix(hash);
         }

@@ -37,6 +37,10 @@ public sealed interface Reply {
     @Tag(3)
     record Later() implements Reply {}
 
+    /** The query could not be answered, because of a wrong row or a bug. */
+    @Tag(30)
+    record Failed(String why) implements Reply {}
+
     /** The slot is not served here, and was last known to be on that shard. */
     @Tag(4)
     record Moved(int shard) implements Reply {}

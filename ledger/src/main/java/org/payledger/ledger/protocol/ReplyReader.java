@@ -1,5 +1,6 @@
 package org.payledger.ledger.protocol;
 
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 
@@ -47,6 +48,11 @@ public final class ReplyReader {
             kind = Kind.OTHER;
         }
         return kind;
+    }
+
+    /** What to tell the caller if the present reply is a {@link Reply.Failed}. */
+    public @Nullable RuntimeException failure() {
+        return kind == Kind.OTHER && other instanceof Reply.Failed(String why) ? new IllegalStateException(why) : null;
     }
 
     /** The payment's. */

@@ -1,12 +1,16 @@
 package org.payledger.ledger.shard;
 
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** A shard's store. While it is guarded, a read that may take long throws {@link WouldWait} instead. */
+/**
+ * A shard's store. While it is guarded, a read that may take long throws {@link WouldWait} instead. It also keeps a digest
+ * of the rows that are written.
+ */
 final class GuardedStore implements Store {
     /** Ends a query that must be answered another way. */
     static final class WouldWait extends RuntimeException {
@@ -22,6 +26,7 @@ final class GuardedStore implements Store {
     boolean guarded;
     private final Store store;
     private final Keys single = new Keys();
+    private long written;
 
     GuardedStore(Store store) {
         this.store = store;
@@ -58,16 +63,19 @@ final class GuardedStore implements Store {
 
     @Override
     public void put(Table table, byte[] key, byte[] value) {
+        note(table, key, key.length, Hashes.quick(value, 0, value.length));
         store.put(table, key, value);
     }
 
     @Override
     public void put(Table table, byte[] key, int keyLength, byte[] value, int offset, int length) {
+        note(table, key, keyLength, Hashes.quick(value, offset, length));
         store.put(table, key, keyLength, value, offset, length);
     }
 
     @Override
     public void delete(Table table, byte[] key) {
+        note(table, key, key.length, -1);
         store.delete(table, key);
     }
 
@@ -84,6 +92,17 @@ final class GuardedStore implements Store {
     @Override
     public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
         store.advance(nowMicros, expiredBeforeMicros, lifeMicros);
+    }
+
+    /** A hash of the writes since the last call, in any order. */
+    long takeWritten() {
+        long taken = written;
+        written = 0;
+        return taken;
+    }
+
+    private void note(Table table, byte[] key, int keyLength, long valueHash) {
+        written += Hashes.mix(Hashes.quick(key, 0, keyLength) + 3 * valueHash + table.ordinal());
     }
 
     private void requireWarm(Table table, byte[] key, int keyLength) {

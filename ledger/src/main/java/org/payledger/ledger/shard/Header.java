@@ -11,9 +11,9 @@ import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Checks;
+import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Total;
-import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
@@ -28,10 +28,12 @@ public final class Header {
 
     /**
      * The header as it is stored, after one byte that gives the version of all of the shard's rows. From version 2,
-     * {@link Ageing.Stored} follows it.
+     * {@link Ageing.Stored} follows it, and then the hash of all writes under {@link RuleVersion#V0_4} or later, if any.
      */
     public record Stored(long clock, byte[] chain, long sealPosition, long sealTime, long overduePosition,
             long parkedKeys, List<Long> openAnomalies, List<Total> totals) {}
+
+    private record Tail(Ageing.Stored ageing, long written) {}
 
     long clock;
     byte[] chain;
@@ -46,13 +48,16 @@ public final class Header {
     final CurrencyTotals totals = new CurrencyTotals();
 
     private final List<Long> openAnomalies;
-    private final Store store;
+    private final GuardedStore store;
+    private long written;
 
-    Header(Store store, LedgerRules rules) {
+    Header(GuardedStore store, LedgerRules rules) {
         this.store = store;
         Stored stored = read(store);
         ruleVersion = rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));
-        ageing = new Ageing(rules, readAgeing(store));
+        Tail tail = readTail(store);
+        ageing = new Ageing(rules, tail.ageing);
+        written = tail.written;
         clock = stored.clock;
         chain = stored.chain;
         sealPosition = stored.sealPosition;
@@ -83,16 +88,20 @@ public final class Header {
 
     /** A claim earlier than this time is forgotten, and may have left the store with its result. */
     public static long keyHorizon(StoreReader store, LedgerRules rules) {
-        return new Ageing(rules, readAgeing(store)).horizon(read(store).clock());
+        return new Ageing(rules, readTail(store).ageing).horizon(read(store).clock());
     }
 
-    private static Ageing.Stored readAgeing(StoreReader store) {
+    private static Tail readTail(StoreReader store) {
         byte[] bytes = store.get(Table.REGISTERS, RowKeys.HEADER);
-        if (bytes == null) return Ageing.Stored.NONE;
-        Decoder in = new Decoder(bytes);
-        if (in.readByte() == 1) return Ageing.Stored.NONE;
+        Decoder in = bytes == null ? null : new Decoder(bytes);
+        if (in == null || in.readByte() == 1) return new Tail(Ageing.Stored.NONE, 0);
         CODEC.read(in);
-        return AGEING.read(in);
+        return new Tail(AGEING.read(in), in.hasMore() ? in.readFixed() : 0);
+    }
+
+    /** See {@link Shard#digest}. */
+    long digest() {
+        return written + Hashes.quick(chain, 0, Long.BYTES);
     }
 
     /** Takes up a log entry's rules. Rows that later rules have written never go back to earlier ones. */
@@ -128,6 +137,12 @@ public final class Header {
         CODEC.write(out, new Stored(clock, chain, sealPosition, sealTime, overduePosition, parkedKeys, openAnomalies,
                 sums));
         AGEING.write(out, ageing.stored());
+        long fresh = store.takeWritten();
+        // Replicas take up this release at different entries, but these rules at the same one.
+        if (follows(RuleVersion.V0_4)) written += fresh;
+        if (written != 0) out.writeFixed(written);
         store.put(Table.REGISTERS, RowKeys.HEADER, out.take());
+        // The header itself does not count, since a replica that makes a cut saves it more often.
+        store.takeWritten();
     }
 }

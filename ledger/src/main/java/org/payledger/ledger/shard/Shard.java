@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
@@ -186,13 +187,25 @@ public final class Shard {
             while (in.hasMore() && replies.size() < Frames.FULL_REPLY_BYTES) {
                 Query query = Frames.QUERIES.read(in);
                 if (store.guarded && query.bulky()) throw new GuardedStore.WouldWait(true);
-                Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : answer(query));
+                Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : tryToAnswer(query));
             }
             return Frames.finish(replies, header.clock);
         } finally {
             book.forget();
             replies.truncate(0);
         }
+    }
+
+    public long clock() {
+        return header.clock;
+    }
+
+    /**
+     * A hash of the journal and of all rows that have been written. Between entries it is the same on every replica with
+     * the same {@link #clock}. Once they differ, they do so for ever.
+     */
+    public long digest() {
+        return header.digest();
     }
 
     /** How far ledger time is behind the leader's date, if that is too far for it to follow by itself; otherwise 0. */
@@ -328,6 +341,16 @@ public final class Shard {
             case Command.Own(Move move) -> moves.receiving(move, () -> moves.own(move));
             case Command.EndMove(Move move) -> moves.during(move, () -> moves.end(move));
         };
+    }
+
+    /** A query that meets a wrong row must not fail the others in its frame. What the store throws fails them all. */
+    private Reply tryToAnswer(Query query) {
+        try {
+            return answer(query);
+        } catch (MalformedException | NullPointerException | IndexOutOfBoundsException | ClassCastException e) {
+            return new Reply.Failed(
+                    query.getClass().getSimpleName() + " failed on shard " + territory.shard + ": " + e);
+        }
     }
 
     private Reply answer(Query query) {

@@ -106,6 +106,7 @@ public final class Auditor implements AutoCloseable {
                 watch(shard).interrupt();
             }
         }
+        watches.forEach((shard, watch) -> site.suspect(shard, watch.findings().blamesOwn()));
         List<Finding> findings = status().findings();
         if (findings.isEmpty()) logged.clear();
         for (Finding finding : findings) {

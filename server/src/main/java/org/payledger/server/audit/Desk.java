@@ -154,6 +154,10 @@ final class Desk implements AutoCloseable {
                 inspection(job, shard).compareRows(absent, steps);
                 yield progress(shard, inspection(job, shard));
             }
+            case Question.Blame(Finding finding) -> {
+                replicaFindings.apply(finding.shard()).add(finding);
+                yield DONE.encode(new Question.Done(true));
+            }
             case Question.Vouch vouch -> DONE.encode(new Question.Done(isSound(vouch)));
             case Question.Rebuild(int shard, long time) -> {
                 // Several nodes may have seen the same difference, and one rebuild answers them all.

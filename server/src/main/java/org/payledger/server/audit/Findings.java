@@ -109,6 +109,11 @@ final class Findings {
         return checkedJournal;
     }
 
+    /** Whether any finding is against this very replica. A disagreement does not say which side is wrong. */
+    boolean blamesOwn() {
+        return all().stream().anyMatch(any -> any.node() == node && any.kind() != Finding.Kind.DISAGREEMENT);
+    }
+
     synchronized List<Finding> all() {
         return found.values().stream().map(Found::finding).toList();
     }

@@ -75,6 +75,10 @@ sealed interface Question {
     @Tag(14)
     record Rebuild(int shard, long time) implements Question {}
 
+    /** Tells a replica that another has found a row of its to differ. {@link Done} answers it. */
+    @Tag(15)
+    record Blame(Finding finding) implements Question {}
+
     record Done(boolean agreed) {}
 
     /** @param inTime false if the replica had already passed the time */

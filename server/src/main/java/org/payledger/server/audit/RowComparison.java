@@ -49,6 +49,7 @@ final class RowComparison {
     private final Dissent dissent;
     /** The nodes that have failed in the present step. */
     private final Set<Integer> failed = new TreeSet<>();
+    private final Set<Integer> told = new TreeSet<>();
     private final Map<Integer, Long> failingSinceNanos = new HashMap<>();
     private byte[] cursor = FIRST;
     /** How far ahead of the shard's clock a step's time is, which is how long there is to tell every replica. */
@@ -163,13 +164,20 @@ final class RowComparison {
                         .count();
                 if (2 * alike > summaries.size()) continue;
                 if (named++ == Findings.MAX_PER_KIND) return;
-                findings.add(new Finding(Finding.Kind.DIVERGENCE, node, shard,
+                report(new Finding(Finding.Kind.DIVERGENCE, node, shard,
                         subjectOf(table, row.getKey()) + " in the table of " + table.name().toLowerCase(Locale.ROOT),
                         hash == null
                                 ? "is missing, though another replica has it"
                                 : "is not as another replica has it"));
             }
         }
+    }
+
+    /** The replica is told at once, so that it stops leading long before the comparison ends. */
+    private void report(Finding finding) {
+        findings.add(finding);
+        if (told.add(finding.node()))
+            askEach(List.of(finding.node()), new Question.Blame(finding), Question.Done.class);
     }
 
     private String subjectOf(Table table, byte[] key) {

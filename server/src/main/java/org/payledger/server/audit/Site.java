@@ -54,6 +54,9 @@ public interface Site {
     /** Stops the local replica, so that it is repaired from its peers. */
     void halt(int shard, DamagedStore cause);
 
+    /** Says whether there is a finding against the local replica, which then gives way to any that has none. */
+    void suspect(int shard, boolean hasFinding);
+
     /** Stops the local replica, whose rows are wrong, until it has been rebuilt from its peers. */
     void rebuild(int shard, String reason);
 

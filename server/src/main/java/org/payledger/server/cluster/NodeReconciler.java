@@ -132,7 +132,8 @@ public final class NodeReconciler {
         founding.opened(shard);
         ShardHost host = hosts.open(shard, map.rules(), map.genesis(), () -> node.map().holdersOf(shard));
         var reconciler = new ShardReconciler(node, shard, host.replica());
-        tended.put(shard, new Tended(reconciler, new Chore(loop, "tend shard " + shard, PERIOD, reconciler::tend)));
+        tended.put(shard, new Tended(reconciler, new Chore(loop, "tend shard " + shard, PERIOD,
+                () -> reconciler.tend(host.isTrusted()))));
     }
 
     /** Only the latest map may condemn a replica. */

@@ -48,13 +48,14 @@ final class ShardReconciler {
         handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
     }
 
-    /** Takes at most one step. */
-    CompletableFuture<?> tend() {
+    /** Takes at most one step. A replica that is not trusted first hands over, if any other is fit to lead. */
+    CompletableFuture<?> tend(boolean trusted) {
         if (replica.status().phase() != ReplicaStatus.Phase.LEADING) {
             followedNanos = loop.nanoTime();
             probation.restart();
             return DONE;
         }
+        if (!trusted && !fitVoters().isEmpty()) return resign();
         int forced = shard == 0 ? replica.status().forcedQuorums() : 0;
         ClusterMap known = node.map();
         if (known.after(forced).version() > known.version()) return node.register().change(map -> map.after(forced));
@@ -69,13 +70,17 @@ final class ShardReconciler {
     CompletableFuture<Void> resign() {
         ReplicaStatus status = replica.status();
         if (status.phase() != ReplicaStatus.Phase.LEADING) return DONE;
-        var fit = status.members().stream()
-                .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
+        var fit = fitVoters();
         var warm = fit.stream().filter(other -> !node.gossip().isColder(other)).toList();
         var heirs = warm.isEmpty() ? fit : warm;
         return heirs.isEmpty()
                 ? DONE
                 : replica.transferLeadership(heirs.get(shard / status.members().size() % heirs.size()));
+    }
+
+    private List<Integer> fitVoters() {
+        return replica.status().members().stream()
+                .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
     }
 
     private CompletableFuture<Void> watchHeir(Optional<Step> likely) {

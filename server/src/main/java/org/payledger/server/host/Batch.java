@@ -13,10 +13,13 @@ import org.payledger.ledger.shard.Stopwatch;
 
 /**
  * The frames of one log entry. The entry is a format byte, from format 4 the version of its rules, the leader's clock,
- * from format 2 its stopwatch, from format 3 its count of forced quorums, and then each frame after its id and length.
+ * from format 2 its stopwatch, from format 3 its count of forced quorums, from format 4 its latest digest and that
+ * one's time, and then each frame after its id and length.
+ *
+ * @param digestTime -1 if there is no digest
  */
 record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,
-        List<Part> frames) {
+        long digestTime, long digest, List<Part> frames) {
     /** A {@link Frame}, whose calls may lie in a larger array. */
     record Part(long id, byte[] bytes, int from, int size) {
         static Part of(Frame frame) {
@@ -34,12 +37,12 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
 
     byte[] encode() {
         Stopwatch reading = Objects.requireNonNull(stopwatch, "only the latest format is written");
-        int size = 2 + 3 * Long.BYTES + Integer.BYTES;
+        int size = 2 + 5 * Long.BYTES + Integer.BYTES;
         for (Part frame : frames)
             size += Long.BYTES + Integer.BYTES + frame.size();
         ByteBuffer entry = ByteBuffer.allocate(size).put(FORMAT).put((byte) rules.ordinal())
                 .putLong(clockMicros).putLong(reading.run())
-                .putLong(reading.micros()).putInt(forcedQuorums);
+                .putLong(reading.micros()).putInt(forcedQuorums).putLong(digestTime).putLong(digest);
         for (Part frame : frames)
             entry.putLong(frame.id()).putInt(frame.size()).put(frame.bytes, frame.from, frame.size);
         return entry.array();
@@ -62,6 +65,8 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
         long clockMicros = entry.getLong();
         Stopwatch stopwatch = format == UNTIMED ? null : new Stopwatch(entry.getLong(), entry.getLong());
         int forcedQuorums = format >= COUNTED ? entry.getInt() : 0;
+        long digestTime = format == FORMAT ? entry.getLong() : -1;
+        long digest = format == FORMAT ? entry.getLong() : 0;
         List<Part> frames = new ArrayList<>();
         while (entry.hasRemaining()) {
             long id = entry.getLong();
@@ -71,7 +76,7 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
             frames.add(new Part(id, entry.array(), entry.arrayOffset() + entry.position(), length));
             entry.position(entry.position() + length);
         }
-        return new Batch(rules, clockMicros, stopwatch, forcedQuorums, frames);
+        return new Batch(rules, clockMicros, stopwatch, forcedQuorums, digestTime, digest, frames);
     }
 
     private static RuleVersion rules(byte format, ByteBuffer entry) {

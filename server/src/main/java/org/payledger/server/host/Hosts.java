@@ -16,6 +16,7 @@ import org.payledger.consensus.Consensus;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
+import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.config.NodeDirectory;
@@ -33,11 +34,12 @@ public final class Hosts {
     private final IntSupplier clusterVersion;
     private final Loops loops;
     private final MeterRegistry registry;
+    private final DigestExchange digests;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
-            IntSupplier clusterVersion, Loops loops, MeterRegistry registry) {
+            IntSupplier clusterVersion, Loops loops, Network network, MeterRegistry registry) {
         this.clusterVersion = clusterVersion;
         this.loops = loops;
         this.directory = directory;
@@ -45,6 +47,8 @@ public final class Hosts {
         this.storage = storage;
         this.clock = clock;
         this.registry = registry;
+        digests = new DigestExchange(network);
+        digests.serve(open::get);
     }
 
     public @Nullable ShardHost get(int shard) {
@@ -66,7 +70,7 @@ public final class Hosts {
                 store -> new Shard(shard, rules, genesis, store));
         var entries = DistributionSummary.builder(METRICS + "entry").baseUnit("bytes")
                 .description("Log entries proposed here").tag("shard", "" + shard).register(registry);
-        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries,
+        var host = new ShardHost(shard, loops.ofShard(shard), state, clock, clusterVersion, entries, digests,
                 machine -> consensus.open(shard, holders, machine));
         gauge(host, "leading", "1 if this replica leads", it -> it.leads() ? 1 : 0);
         gauge(host, "caught.up", "1 if this replica leads or follows", it -> it.replica().status().caughtUp() ? 1 : 0);

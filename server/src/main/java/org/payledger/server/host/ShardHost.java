@@ -57,10 +57,12 @@ public final class ShardHost {
     private final List<CompletableFuture<Boolean>> awaitingLeadership = new ArrayList<>();
     private final Replica<List<Caller>> replica;
     private final Reads reads;
+    private final CrossCheck crossCheck;
     private volatile long lagMicros;
+    private volatile boolean suspect;
 
     ShardHost(int number, Loop loop, ShardState state, Clock clock, IntSupplier clusterVersion,
-            DistributionSummary entryBytes,
+            DistributionSummary entryBytes, CrossCheck.Peers peers,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
@@ -72,6 +74,7 @@ public final class ShardHost {
         proposals = new Proposals(this::propose, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
         replica = opener.apply(new Machine());
         reads = new Reads(number, loop, state, replica);
+        crossCheck = new CrossCheck(number, loop, peers, replica);
     }
 
     /** The loop that owns this replica. A frame that is submitted on it changes no thread. */
@@ -91,6 +94,24 @@ public final class ShardHost {
         return replica.status().phase() == Phase.LEADING;
     }
 
+    /** Says whether the audit has a finding against this replica. It then leads only while no other is fit to. */
+    public void suspect(boolean hasFinding) {
+        suspect = hasFinding;
+    }
+
+    /** Whether nothing is known against this replica's state. */
+    public boolean isTrusted() {
+        return !suspect && !crossCheck.inDispute();
+    }
+
+    /** What is wrong with this replica, as a sentence for an operator. */
+    public @Nullable String problem() {
+        String problem = replica.status().problem();
+        return problem == null && crossCheck.inDispute()
+                ? "another replica has made something else of the log, and no majority has yet said which is right"
+                : problem;
+    }
+
     /** Handles a frame as {@link Access} says. */
     public void submit(Access access, Frame frame, Caller caller) {
         if (!loop.isCurrent()) {
@@ -98,7 +119,7 @@ public final class ShardHost {
             return;
         }
         ShardState.Open open = state.ifOpen();
-        if (!leads() || open == null) caller.refuse(Refusal.NOT_LEADER);
+        if (!leads() || open == null || crossCheck.inDispute()) caller.refuse(Refusal.NOT_LEADER);
         else if (access == Access.READ) reads.offer(frame.calls(), caller);
         else if (!mayBeLogged(frame, open.shard())) caller.refuse(Refusal.OVERLOADED);
         else if (access == Access.START && open.store().congested()) caller.refuse(Refusal.OVERLOADED);
@@ -152,7 +173,16 @@ public final class ShardHost {
         return proposals.waitingBytes() + reads.waitingBytes();
     }
 
+    /** Takes another replica's report, and hands over this one's. */
+    void exchange(int node, CrossCheck.Report theirs, Consumer<CrossCheck.Report> answer) {
+        loop.enter(() -> {
+            answer.accept(crossCheck.report());
+            crossCheck.receive(node, theirs);
+        });
+    }
+
     CompletableFuture<?> close() {
+        loop.enter(crossCheck::restart);
         return replica.close().thenCompose(_ -> loop.offload(Loop.Workers.URGENT, () -> {
             state.close();
             return true;
@@ -177,10 +207,11 @@ public final class ShardHost {
     private boolean propose(List<Frame> frames, List<Caller> callers) {
         OptionalLong now = clock.microsFor(number, replica.status().members());
         ShardState.Open open = state.ifOpen();
-        if (now.isEmpty() || open == null) return false;
+        if (now.isEmpty() || open == null || crossCheck.inDispute()) return false;
         byte[] entry = new Batch(rulesFor(open.shard()), now.getAsLong(),
                 timekeeper.read(loop.nanoTime() / 1000),
-                replica.status().forcedQuorums(), frames.stream().map(Batch.Part::of).toList()).encode();
+                replica.status().forcedQuorums(), open.shard().clock(), open.shard().digest(),
+                frames.stream().map(Batch.Part::of).toList()).encode();
         entryBytes.record(entry.length);
         return replica.append(entry, callers);
     }
@@ -199,6 +230,12 @@ public final class ShardHost {
         @Override
         public long restore(@Nullable Path checkpoint) throws IOException {
             state.restore(checkpoint);
+            long time = state.get().shard().clock();
+            long digest = state.get().shard().digest();
+            loop.execute(() -> {
+                crossCheck.restart();
+                crossCheck.add(time, digest);
+            });
             return state.get().store().checkpointIndex();
         }
 
@@ -224,12 +261,14 @@ public final class ShardHost {
                 Batch batch = Batch.decode(entry);
                 if (callers == null && batch.stopwatch() != null)
                     timekeeper.follow(batch.stopwatch(), loop.nanoTime() / 1000);
+                crossCheck.compare(batch.digestTime(), batch.digest());
                 batch.beginOn(shard);
                 for (Batch.Part frame : batch.frames()) {
                     byte[] reply = shard.apply(frame.calls(), callers != null, frame.id());
-                    if (callers != null) callers.get(answered++).reply(reply);
+                    if (callers != null && !crossCheck.inDispute()) callers.get(answered++).reply(reply);
                 }
                 shard.end();
+                crossCheck.add(shard.clock(), shard.digest());
                 lagMicros = shard.lagMicros();
             } finally {
                 while (callers != null && answered < callers.size())

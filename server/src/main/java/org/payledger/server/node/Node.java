@@ -74,7 +74,7 @@ public final class Node {
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
         hosts = new Hosts(environment.directory(), Consensus.start(environment.consensus(), network, loops),
                 environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                maps::clusterVersion, loops,
+                maps::clusterVersion, loops, network,
                 environment.registry());
         routing = new Routing(network, loops, hosts::get, environment.chart());
         background = new BackgroundGateway(gatewayOn(loop), loop);
@@ -139,7 +139,7 @@ public final class Node {
         return hosts.all().stream().map(host -> {
             ReplicaStatus status = host.replica().status();
             return new NodeReport.Replica(host.number(), status.phase(), status.appliedIndex(),
-                    host.usage().diskBytes(), status.problem());
+                    host.usage().diskBytes(), host.problem());
         }).toList();
     }
 
@@ -171,7 +171,7 @@ public final class Node {
     }
 
     private List<Integer> fitToLead() {
-        return hosts.all().stream().filter(host -> !stopping && host.replica().status().caughtUp())
+        return hosts.all().stream().filter(host -> !stopping && host.replica().status().caughtUp() && host.isTrusted())
                 .map(ShardHost::number).toList();
     }
 }

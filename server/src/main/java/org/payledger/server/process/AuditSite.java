@@ -104,6 +104,12 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
     }
 
     @Override
+    public void suspect(int shard, boolean hasFinding) {
+        ShardHost host = hosts.get(shard);
+        if (host != null) host.suspect(hasFinding);
+    }
+
+    @Override
     public void rebuild(int shard, String reason) {
         ShardHost host = hosts.get(shard);
         if (host != null) host.replica().rebuild(reason);

@@ -195,12 +195,27 @@ class DamageTest {
 
         rig.nodes.get(1).known(row.shard).clearUnconfirmed(Long.MAX_VALUE, Set.of(Kind.CHAIN));
         compareRows(row.shard);
+        assertThat(rig.nodes.getFirst().known(row.shard).blamesOwn()).as("it was told").isTrue();
+        assertThat(rig.nodes.get(2).known(row.shard).blamesOwn()).isFalse();
         assertThat(rig.nodes).map(node -> node.rebuilt).containsExactly(List.of(row.shard), List.of(), List.of());
 
         rig.nodes.get(2).peers.ask(0, new Question.Rebuild(row.shard, 1), Question.Done.class).join();
         assertThat(rig.nodes.getFirst().rebuilt).as("an order from before the rebuild").hasSize(1);
-        assertThat(rig.verify().findings()).isNotEmpty();
-        assertThat(rig.nodes.getFirst().rebuilt).as("verify stops it too").hasSize(2);
+        Verification.Report report = rig.verify();
+        assertThat(report.findings()).isNotEmpty();
+        assertThat(rig.nodes.getFirst().rebuilt).as("verify stops it too: %s", report).hasSize(2);
+    }
+
+    /** The audit's own questions would otherwise fail with those of other shards' audits, and leave a replica out. */
+    @Test
+    void aReadOfAWrongRowDoesNotFailThoseThatShareItsFrame() {
+        Row row = someRowOf(Table.SPANS);
+        change(0, row.shard, store -> store.delete(row.table, row.key));
+        CompletableFuture<?> broken = rig.call(gateway -> {
+            CompletableFuture<?> home = gateway.home("m");
+            return gateway.status(row.shard).thenApply(_ -> home);
+        });
+        assertThat(broken).isCompletedExceptionally();
     }
 
     private void compareRows(int shard) {

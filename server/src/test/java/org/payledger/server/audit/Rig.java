@@ -195,6 +195,9 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
+        public void suspect(int shard, boolean hasFinding) {}
+
+        @Override
         public void rebuild(int shard, String reason) {
             rebuilt.add(shard);
         }

@@ -62,7 +62,8 @@ class ShardReconcilerTest {
         var unused = new BackgroundGateway(new Gateway(stub(ShardPort.class, Map.of()), map.rules(), map::slots), loop);
         var node = new ClusterContext(1, loop, maps, new MapRegister(unused, loop, maps), gossip(leader, maps),
                 Duration.ofHours(1));
-        Chore _ = new Chore(loop, "tend", Duration.ofMillis(100), new ShardReconciler(node, 0, replica)::tend);
+        var reconciler = new ShardReconciler(node, 0, replica);
+        Chore _ = new Chore(loop, "tend", Duration.ofMillis(100), () -> reconciler.tend(true));
     }
 
     private Gossip gossip(SimulatedProcess process, Maps maps) {

@@ -30,6 +30,7 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
+import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 import org.payledger.storage.Storage;
 
@@ -38,7 +39,8 @@ class ShardHostTest {
     private static final int FIRST_TAG = 1 + Long.BYTES;
 
     private final Simulation simulation = new Simulation(1);
-    private final Loop loop = simulation.machine(0).start(1).loops().first();
+    private final SimulatedProcess process = simulation.machine(0).start(1);
+    private final Loop loop = process.loops().first();
     private final Storage storage = Storage.create(16 << 20);
     private final ShardState state;
     private final ShardHost host;
@@ -49,7 +51,7 @@ class ShardHostTest {
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
         host = new ShardHost(0, loop, state, (_, _) -> OptionalLong.of(1), RuleVersion.LATEST::number,
-                new SimpleMeterRegistry().summary("entries"),
+                new SimpleMeterRegistry().summary("entries"), new DigestExchange(process.network()),
                 LoneLeader::new);
     }
 
@@ -71,7 +73,7 @@ class ShardHostTest {
         byte[] status = frame(Frames.QUERIES, new Query.Status());
         assertThat(submit(Access.READ, withUnknownTag(status))).isInstanceOf(Caller.Refusal.class);
         assertThat(submit(Access.READ, frame(Frames.QUERIES, new Query.IdleParts(new byte[1]))))
-                .isInstanceOf(Caller.Refusal.class);
+                .isInstanceOf(Reply.Failed.class);
         assertThat(submit(Access.READ, status)).isInstanceOf(Reply.Status.class);
     }
 
