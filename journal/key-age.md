@@ -76,3 +76,24 @@ that is added later takes its first time from the others, or it would drag a lag
 Every unseen step of over a second is now a leap, downtime too. So that elections do not lengthen holds, a new leader carries on the
 stopwatch from the last entry that it applied. The price is that after a real outage a hold keeps its funds for the rest of its time,
 though it can no longer be captured.
+
+**A hold while the time lags.** While ledger time ignored the date, captures ignored it too, so a hold of ten minutes could be captured
+after a stop of eight days. Comparing `expires` with the date would have refused every hold that is placed during the lag, since its
+`expires` is in lagging time. So each change of the lag by over a second is now one row, and a capture compares the date with `expires` plus
+the lag when the hold was placed. If the lag has shrunk since, the date was wrong then, and the smaller lag counts.
+
+## Facts under a key that was used again
+
+A fact that named an expired key went to whatever payment held the key now. A Stripe charge with no file even displaced the new
+payment's own charge, since the older of two is bound.
+
+| Option | Why not |
+|---|---|
+| Remember every key that ever made a payment | At 25,000 a second that is 65 billion more each month, for ever |
+| Refuse every fact that is dated before its payment | Early facts are normal, and a card is authorised days before it is captured |
+| Judge in the Stripe adapter | A notice that is parked meets its payment on the shard, with no adapter there |
+| **The shard compares the notice's times and amounts with the payment, once the ledger is older than a key's life** | Chosen |
+
+A fact's limit is a day, because one that came at once would have been given up by then. A charge of the right amount gets half a key's
+life, which is where an earlier use becomes the nearer explanation. The comparison counts only time that a replica saw, and allows for
+ledger time that is ahead of the date. Otherwise one wrong clock would have turned every dated fact into an exception for years.

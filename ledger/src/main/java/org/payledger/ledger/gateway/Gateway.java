@@ -81,6 +81,10 @@ public final class Gateway {
         listings = new Listings(calls);
     }
 
+    public LedgerRules rules() {
+        return rules;
+    }
+
     public Ids ids() {
         return ids;
     }
@@ -145,7 +149,12 @@ public final class Gateway {
     }
 
     public CompletableFuture<Delivery> notifyByKey(String key, Notice notice, BooleanSupplier wanted) {
-        return notices.deliverByKey(key, notice, wanted);
+        return notices.deliverByKey(key, notice, 0, wanted);
+    }
+
+    /** For a notice from the processor's list of events, which puts it before a time. */
+    public CompletableFuture<Delivery> notifyByKey(String key, Notice notice, long listedMicros) {
+        return notices.deliverByKey(key, notice, listedMicros, Errands.ALWAYS);
     }
 
     /** Lists a notice whose payment id does not parse. */

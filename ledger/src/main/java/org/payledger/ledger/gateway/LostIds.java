@@ -39,6 +39,11 @@ final class LostIds {
      * refused when it was sent again, that is an id which finds nothing.
      */
     CompletableFuture<TransactionId> replacement(TransactionId id) {
+        if (id.keyPrefix() == KeyHash.NO_PREFIX) {
+            throw new Unavailable("the id names a transaction that was lost in a restore or a forced quorum, and cannot"
+                    + " lead to its replacement; send again the request that made it, and use the new id under a new key",
+                    false);
+        }
         return locate(id).thenApply(reply -> switch (reply) {
             case Reply.Found(Tracked found) -> found.recorded().id();
             case Reply.Refused _ ->

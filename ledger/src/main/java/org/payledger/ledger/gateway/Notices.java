@@ -51,12 +51,13 @@ final class Notices {
                 : completedFuture(reply)).thenApply(Notices::delivery);
     }
 
-    CompletableFuture<Delivery> deliverByKey(String key, Notice notice, BooleanSupplier wanted) {
+    CompletableFuture<Delivery> deliverByKey(String key, Notice notice, long listed, BooleanSupplier wanted) {
         int slot = KeyHash.of(sha256, key).slot();
-        return calls.atOwner(slot, shard -> calls.start(shard, new Command.DeliverByKey(key, 0, notice, List.of())))
+        return calls
+                .atOwner(slot, shard -> calls.start(shard, new Command.DeliverByKey(key, 0, notice, listed, List.of())))
                 .thenCompose(reply -> reply instanceof Reply.Claimed claim
                         ? errands.run(aids -> calls.write(claim.shard(),
-                                new Command.DeliverByKey(key, claim.time(), notice, aids)), wanted)
+                                new Command.DeliverByKey(key, claim.time(), notice, listed, aids)), wanted)
                         : completedFuture(reply))
                 .thenCompose(this::refer).thenApply(Notices::delivery);
     }

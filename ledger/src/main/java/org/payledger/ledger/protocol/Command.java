@@ -50,9 +50,13 @@ public sealed interface Command {
     @Tag(100)
     record Deliver(TransactionId payment, Notice notice, List<Aid> aids) implements Command {}
 
-    /** First to the key's shard, with claim time 0, then to the shard that its claim names. */
+    /**
+     * First to the key's shard, with claim time 0, then to the shard that its claim names.
+     *
+     * @param listed the time before which the processor's list of events puts the notice, or 0
+     */
     @Tag(101)
-    record DeliverByKey(String key, long claimTime, Notice notice, List<Aid> aids) implements Command {}
+    record DeliverByKey(String key, long claimTime, Notice notice, long listed, List<Aid> aids) implements Command {}
 
     /** A copy of another shard's parked notices: to the shard that the claim names, or with time 0 to the key's. */
     @Tag(102)

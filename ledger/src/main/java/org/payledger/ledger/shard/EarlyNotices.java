@@ -65,10 +65,12 @@ final class EarlyNotices {
     private final Payments payments;
     private final Anomalies anomalies;
     private final LostClaims lost;
+    private final KeyReuse reuse;
     private final MessageDigest sha256 = Hashes.sha256();
 
     EarlyNotices(LedgerRules rules, Header header, Territory territory, Journal journal, KeyBook keys,
-            ParkedNotices parked, OldParkedFacts old, Payments payments, Anomalies anomalies, LostClaims lost) {
+            ParkedNotices parked, OldParkedFacts old, Payments payments, Anomalies anomalies, LostClaims lost,
+            KeyReuse reuse) {
         this.rules = rules;
         this.header = header;
         this.territory = territory;
@@ -79,6 +81,7 @@ final class EarlyNotices {
         this.payments = payments;
         this.anomalies = anomalies;
         this.lost = lost;
+        this.reuse = reuse;
     }
 
     boolean hasAny(KeyHash key) {
@@ -97,8 +100,10 @@ final class EarlyNotices {
         Queue queue = parked.open(key);
         Reply reply = order.run(queue != null && queue.disputed());
         Recorded payment = queue == null ? null : paymentOf(reply);
-        if (queue != null && payment != null)
-            parked.drain(key, queue, notices -> applyAll(payment, notices, command.aids));
+        if (queue != null && payment != null) {
+            parked.drain(key, queue, notices -> notices
+                    .forEach(notice -> requireDone(apply(key, queue, payment, notice, command.aids))));
+        }
         return reply;
     }
 
@@ -142,7 +147,7 @@ final class EarlyNotices {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
             case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, notice -> {
-                Reply reply = payments.apply(journal.track(payment), notice, command.aids());
+                Reply reply = apply(key, queue, payment, notice, command.aids());
                 if (!Payments.isDone(reply)) left[0] = reply;
                 return Payments.isDone(reply);
             }) ? Reply.OK : left[0];
@@ -217,18 +222,21 @@ final class EarlyNotices {
         Reply reply = order.run(facts.stream().anyMatch(fact -> fact.type().isDispute()));
         Recorded payment = facts.isEmpty() ? null : paymentOf(reply);
         if (payment != null) {
-            applyAll(payment, facts.stream().map(Notice::of).toList(), command.aids);
+            facts.forEach(fact -> requireDone(payments.apply(journal.track(payment), Notice.of(fact), command.aids)));
             old.unpark(row, facts, false);
         }
         return reply;
     }
 
+    private Reply apply(KeyHash key, Queue queue, Recorded payment, Notice notice, List<Aid> aids) {
+        if (!reuse.isSuspect(notice, 0, payment)) return payments.apply(journal.track(payment), notice, aids);
+        anomalies.unmatched(key.slot(), queue.key(), notice);
+        return Reply.OK;
+    }
+
     /** A new payment's own credits pay for the notices that came before it. */
-    private void applyAll(Recorded payment, List<Notice> notices, List<Aid> aids) {
-        for (Notice notice : notices) {
-            Reply applied = payments.apply(journal.track(payment), notice, aids);
-            Checks.invariant(Payments.isDone(applied), "a new payment can take any notice", applied);
-        }
+    private static void requireDone(Reply applied) {
+        Checks.invariant(Payments.isDone(applied), "a new payment can take any notice", applied);
     }
 
     private @Nullable Recorded paymentOf(Reply reply) {

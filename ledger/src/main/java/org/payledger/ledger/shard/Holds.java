@@ -70,8 +70,8 @@ final class Holds {
     }
 
     /** Whether an open hold may be past its expiry time. */
-    boolean isInDoubt(Cause.Hold terms) {
-        return terms.expires() <= leaps.dateMicros();
+    boolean isInDoubt(Recorded hold) {
+        return leaps.dateHasReached(((Cause.Hold) hold.cause()).expires(), hold.time());
     }
 
     Recorded release(Recorded hold, boolean expired) {

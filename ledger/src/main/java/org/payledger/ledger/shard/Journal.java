@@ -59,9 +59,10 @@ final class Journal {
         keyPrefix = header.follows(RuleVersion.V0_4) ? prefix : KeyHash.NO_PREFIX;
     }
 
-    /** Whether this ledger issued an id that is not here, so that its key may lead to what has replaced it. */
+    /** Whether this ledger issued an id that is not here, which only a restore or a forced quorum explains. */
     boolean hasLost(TransactionId id) {
-        return id.keyPrefix() != KeyHash.NO_PREFIX && find(id) == null;
+        return header.follows(RuleVersion.V0_4) && id.position() != TransactionId.UNREACHED_POSITION
+                && find(id) == null;
     }
 
     /** Starts a {@link Transaction}. The caller writes its entries to the encoder, and then calls {@link #end}. */

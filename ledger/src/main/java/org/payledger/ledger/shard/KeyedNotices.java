@@ -20,22 +20,25 @@ final class KeyedNotices {
     private final EarlyNotices early;
     private final Anomalies anomalies;
     private final OldParkedFacts oldParked;
+    private final KeyReuse reuse;
     private final MessageDigest sha256 = Hashes.sha256();
 
     KeyedNotices(Header header, KeyedOrders keyed, Payments payments, EarlyNotices early, Anomalies anomalies,
-            OldParkedFacts oldParked) {
+            OldParkedFacts oldParked, KeyReuse reuse) {
         this.header = header;
         this.keyed = keyed;
         this.payments = payments;
         this.early = early;
         this.anomalies = anomalies;
         this.oldParked = oldParked;
+        this.reuse = reuse;
     }
 
     Reply deliver(Command.DeliverByKey command) {
         KeyHash key = KeyHash.of(sha256, command.key());
         return switch (keyed.find(key, command.claimTime())) {
-            case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment -> {
+            case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment
+                    && !reuse.isSuspect(command.notice(), command.listed(), found.recorded()) -> {
                 Reply reply = payments.apply(found, command.notice(), command.aids());
                 // Aids are for the executing shard alone, so they come only with the claim's time.
                 yield Payments.isDone(reply) || command.claimTime() != 0 ? reply : keyed.claimed(key);
@@ -47,6 +50,8 @@ final class KeyedNotices {
     }
 
     private Reply park(KeyHash key, Command.DeliverByKey command) {
+        if (reuse.isTooOldToWait(command.listed()))
+            return anomalies.unmatched(key.slot(), command.key(), command.notice());
         if (header.follows(RuleVersion.V0_4) || !(command.notice() instanceof Notice.Plain(Fact fact, _))) {
             return early.park(key, command);
         }

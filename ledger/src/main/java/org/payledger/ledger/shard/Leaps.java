@@ -23,6 +23,8 @@ final class Leaps {
     private final boolean founding;
     /** For the end of each leap, the length of all leaps up to there. */
     private final NavigableMap<Long, Long> totals = new TreeMap<>();
+    /** From each of these times on, how far ledger time was behind a date that it did not follow. */
+    private final NavigableMap<Long, Long> lags = new TreeMap<>();
     private long dateMicros;
     private boolean dateIgnored;
 
@@ -34,6 +36,12 @@ final class Leaps {
         store.scan(Table.REGISTERS, RowKeys.LEAP, (key, value) -> {
             if (!RowKeys.startsWith(key, RowKeys.LEAP)) return false;
             count(rows.codec().decode(value));
+            return true;
+        });
+        store.scan(Table.REGISTERS, RowKeys.LAG, (key, value) -> {
+            if (!RowKeys.startsWith(key, RowKeys.LAG)) return false;
+            Gap lag = rows.codec().decode(value);
+            lags.put(lag.from(), lag.length());
             return true;
         });
     }
@@ -52,6 +60,10 @@ final class Leaps {
         boolean downtimeCounts = !header.follows(RuleVersion.V0_4) && !header.ageing.watchedUntil(stopwatch);
         note(header.clock + header.ageing.seenUntil(stopwatch), time,
                 downtimeCounts ? LONGEST_OUTAGE_MICROS : TOLERANCE_MICROS);
+        long lag = lagMicros(time);
+        if ((lag == 0 && lags.isEmpty()) || Math.abs(lag - lagAt(time)) <= TOLERANCE_MICROS) return;
+        rows.put(RowKeys.timed(RowKeys.LAG, time, 0), new Gap(time, time + lag));
+        lags.put(time, lag);
     }
 
     /** Called before another shard's time carries the clock forward. */
@@ -59,15 +71,19 @@ final class Leaps {
         note(header.clock, time, TOLERANCE_MICROS);
     }
 
-    /** The leader's date in this entry, unless it is ignored. Unlike ledger time, it comes back after a jump. */
+    /** The leader's date in this entry. Unlike ledger time, it comes back after a jump. */
     long dateMicros() {
-        return dateIgnored ? header.clock : dateMicros;
+        return dateMicros;
+    }
+
+    /** Whether the date has reached a deadline that was set in ledger time, which may have lagged even then. */
+    boolean dateHasReached(long deadline, long setAt) {
+        return deadline + Math.min(lagAt(setAt), lagMicros()) <= dateMicros;
     }
 
     /** How far ledger time is behind a date that it does not follow, or 0. */
     long lagMicros() {
-        boolean waitsForFirstTime = header.clock < Ageing.BEFORE_ANY_LEDGER;
-        return dateIgnored && !waitsForFirstTime ? Math.max(0, dateMicros - header.clock) : 0;
+        return lagMicros(header.clock);
     }
 
     long microsSince(long time) {
@@ -76,6 +92,16 @@ final class Leaps {
 
     long microsUpTo(long time) {
         Map.Entry<Long, Long> last = totals.floorEntry(time);
+        return last == null ? 0 : last.getValue();
+    }
+
+    private long lagMicros(long time) {
+        boolean waitsForFirstTime = time < Ageing.BEFORE_ANY_LEDGER;
+        return dateIgnored && !waitsForFirstTime ? Math.max(0, dateMicros - time) : 0;
+    }
+
+    private long lagAt(long time) {
+        Map.Entry<Long, Long> last = lags.floorEntry(time);
         return last == null ? 0 : last.getValue();
     }
 

@@ -120,7 +120,7 @@ final class Orders {
 
     private Reply capture(Recorded hold, Order.Capture order, boolean disputed, List<Aid> aids) {
         Cause.Hold terms = (Cause.Hold) hold.cause();
-        if (holds.isInDoubt(terms)) return new Reply.Leapt();
+        if (holds.isInDoubt(hold)) return new Reply.Leapt();
         if (order.amount() > terms.amount()) return Reply.Refused.of(Refusal.Reason.CAPTURE_EXCEEDS_HOLD);
         Reply obstacle = pay(PaymentOrder.of(new Order.Payment(terms.customer(), terms.merchant(), order.amount(),
                 order.fee(), terms.currency(), order.metadata())), hold, disputed, aids);

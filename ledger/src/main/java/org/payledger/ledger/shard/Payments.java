@@ -70,7 +70,8 @@ final class Payments {
                 : null;
         if (untouched != null) return confirm(untouched);
         Tracked payment = journal.findPayment(id);
-        if (payment == null && journal.hasLost(id)) return new Reply.Lost();
+        // Nothing can take the place of an id that has no key, so an operator must hear of its notice.
+        if (payment == null && id.keyPrefix() != KeyHash.NO_PREFIX && journal.hasLost(id)) return new Reply.Lost();
         return payment == null ? anomalies.unknownPayment(id, notice) : apply(payment, notice, aids);
     }
 

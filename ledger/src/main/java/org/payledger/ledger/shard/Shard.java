@@ -98,13 +98,14 @@ public final class Shard {
         payments = new Payments(store, header, journal, postings, anomalies, overdue,
                 new OldPayments(header, journal, postings, anomalies, overdue));
         oldParked = new OldParkedFacts(store, header, anomalies);
+        KeyReuse reuse = new KeyReuse(rules, header, leaps);
         early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
-                oldParked, payments, anomalies, lost);
+                oldParked, payments, anomalies, lost, reuse);
         orders = new Orders(header, book, journal, postings, holds, payments);
         moveLog = new MoveLog(store, header, territory);
         moves = new Moves(store, header, territory, book, postings, keys, early, lost, moveLog);
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
-        keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked);
+        keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked, reuse);
         accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
         prefetcher = new Prefetcher(this, rows, store, header, territory, moves);
@@ -290,7 +291,7 @@ public final class Shard {
             case Command.Notify(TransactionId payment, Fact fact, List<Aid> aids) ->
                 apply(new Command.Deliver(payment, Notice.of(fact), aids));
             case Command.NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) ->
-                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), aids));
+                apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, aids));
             case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
                 spans.admit(aids);
                 yield mending.asHome(definition.id(), () -> orders.create(definition, aids));

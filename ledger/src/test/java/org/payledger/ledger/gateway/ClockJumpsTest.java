@@ -182,6 +182,21 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(held()).isEqualTo(100);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whileTheTimeLagsNoHoldIsCapturedLate(boolean placedMeanwhile) {
+        sweepAfter(0);
+        if (placedMeanwhile) stopFor(8 * DAY);
+        Order late = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        Order timely = new Order.Capture(hold(30 * 86_400).id(), 100, 0, Metadata.NONE);
+        stopFor(placedMeanwhile ? DAY : 8 * DAY);
+
+        assertThatThrownBy(() -> submit(key, late)).isInstanceOf(Unavailable.class);
+        applied(timely);
+        sweepAfter(600_000_000);
+        assertThat(reason(submit(key, late))).isEqualTo(Refusal.Reason.HOLD_ENDED);
+    }
+
     @Test
     void aShardThatIsAddedLaterDoesNotDragTheTimeAhead() {
         World grown = new World(1, LedgerRules.defaults(1), 1, 1);
@@ -221,6 +236,11 @@ final class ClockJumpsTest extends LedgerScript {
         world.setReachable(0, false);
         assertThatThrownBy(() -> submit(key, order)).isInstanceOf(Unavailable.class);
         world.setReachable(0, true);
+    }
+
+    private void stopFor(long micros) {
+        world.pass(micros);
+        restartWithDates(0);
     }
 
     private void restartWithDates(long offset) {

@@ -27,6 +27,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.shard.RuleVersion;
 
 /** Every shard goes back to a backup, and callers send again what they had sent since, with the ids they were given. */
 final class RestoreTest {
@@ -113,6 +114,25 @@ final class RestoreTest {
         assertThat(world.await(gateway.notify(lost, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
         assertThat(world.await(gateway.submit("refund", new Order.Refund(lost, "", 30, NONE))))
                 .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.PAYMENT_NOT_FOUND), false));
+    }
+
+    @Test
+    void aLostIdThatCarriesNoKeyRecordsNothingEither() {
+        world.follow(RuleVersion.V0_3);
+        TransactionId payment = send(PAYMENT);
+        TransactionId hold = send(hold());
+        TransactionId transfer = send(new Order.Transfer("ann", "shop", 7, USD, NONE));
+        restore();
+        world.follow(RuleVersion.LATEST);
+
+        for (Order order : List.of(new Order.Refund(payment, "", 30, NONE), new Order.Capture(hold, 40, 4, NONE),
+                new Order.Release(hold), new Order.Reversal(transfer, NONE))) {
+            String key = order.getClass().getSimpleName();
+            assertThatThrownBy(() -> world.await(gateway.submit(key, order))).isInstanceOf(Unavailable.class)
+                    .hasMessageContaining("new id");
+            assertThat(world.await(gateway.findByKey(key))).isEmpty();
+        }
+        assertThat(world.await(gateway.notify(payment, FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
 
     private void restore() {

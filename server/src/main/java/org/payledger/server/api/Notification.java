@@ -41,6 +41,13 @@ public record Notification(String payment, boolean byKey, Notice notice) {
         return deliver(gateway, () -> true);
     }
 
+    /** The same, for an event that the processor lists as made before a time. */
+    public CompletableFuture<Delivery> deliver(Gateway gateway, long listedMicros) {
+        if (!byKey) return deliver(gateway);
+        gateway.requireSwitchedOn(Notice.class, notice);
+        return gateway.notifyByKey(payment, notice, listedMicros);
+    }
+
     /** @param wanted whether the sender still waits */
     CompletableFuture<Delivery> deliver(Gateway gateway, BooleanSupplier wanted) {
         gateway.requireSwitchedOn(Notice.class, notice);

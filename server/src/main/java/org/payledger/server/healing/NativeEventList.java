@@ -26,7 +26,7 @@ public record NativeEventList(Remote remote) implements EventList {
 
         @Override
         public CompletableFuture<?> apply(Gateway gateway) {
-            return Notification.read(Fields.item(item, "an event")).deliver(gateway);
+            return Notification.read(Fields.item(item, "an event")).deliver(gateway, window.to() * 1_000_000);
         }
     }
 

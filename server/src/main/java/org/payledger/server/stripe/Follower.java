@@ -63,9 +63,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         PaymentName name = sighting.name();
         if (file.name == null) file.name = name;
         PaymentName first = file.name;
-        if (first != null && file.payment.isEmpty()) file.payment = resolve(first);
+        if (first != null && file.payment.isEmpty()) file.payment = resolve(first, file);
         if (name == null || first == null) return true;
-        String payment = name.equals(first) ? file.payment : resolve(name);
+        String payment = name.equals(first) ? file.payment : resolve(name, file);
         if (file.payment.isEmpty() && !payment.isEmpty()) {
             // A name that meant nothing has been corrected.
             file.name = name;
@@ -80,8 +80,15 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         return true;
     }
 
-    /** The id of the payment that a name means now, or empty. */
-    private String resolve(PaymentName name) {
+    /**
+     * The id of the payment that a name means, or empty. A charge that may be from an earlier use of a key is not bound
+     * by it. Its notices then name the key, and the ledger judges them.
+     */
+    private String resolve(PaymentName name, ChargeFile file) {
+        return resolve(name, file.payment.isEmpty() ? file.state.created() : Long.MAX_VALUE);
+    }
+
+    private String resolve(PaymentName name, long chargeTime) {
         return ledger.call(gateway -> {
             if (!name.byKey()) {
                 return CompletableFuture
@@ -90,6 +97,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             return gateway.findByKey(name.text())
                     .thenApply(outcome -> outcome.orElse(null) instanceof Outcome.Applied<Tracked>(Tracked found, _)
                             && found.recorded().cause() instanceof Cause.Payment
+                            && found.recorded().time() - gateway.rules().windowMicros() <= chargeTime
                                     ? gateway.ids().format(found.recorded())
                                     : "");
         }).join();
@@ -103,7 +111,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         boolean lacksName = file.name == null && !file.fetched && moved && !foreign;
         boolean lacksCapture = file.name != null && file.state.stage() == ChargeState.Stage.AUTHORIZED
                 && !file.waiting().isEmpty();
-        Sighting charge = lacksName || lacksCapture
+        boolean lacksTime = file.name != null && file.payment.isEmpty() && file.state.created() == 0 && !file.fetched
+                && moved;
+        Sighting charge = lacksName || lacksCapture || lacksTime
                 ? api.object(Sighting.Kind.CHARGE, file.id, file.account)
                         // Its running total is ahead of the events, which will tell of those refunds.
                         .map(json -> ((ObjectNode) json).without("amount_refunded"))
@@ -160,9 +170,13 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     private Result deliver(ChargeFile file, List<Notice> notices) {
         PaymentName name = file.payment.isEmpty() ? file.name : new PaymentName(file.payment, false);
         if (name == null) return Result.IGNORED;
-        List<CompletableFuture<Delivery>> deliveries = notices.stream()
-                .map(notice -> ledger.call(new Notification(name.text(), name.byKey(), notice)::deliver)).toList();
-        return deliveries.stream().map(delivery -> switch (delivery.join()) {
+        List<Delivery> deliveries = notices.stream()
+                .map(notice -> ledger.call(new Notification(name.text(), name.byKey(), notice)::deliver)).toList()
+                .stream().map(CompletableFuture::join).toList();
+        if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
+            file.payment = resolve(name, Long.MAX_VALUE);
+        }
+        return deliveries.stream().map(delivery -> switch (delivery) {
             case APPLIED -> Result.APPLIED;
             case PARKED -> Result.PARKED;
             case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;

@@ -118,6 +118,19 @@ class HealerTest {
     }
 
     @Test
+    void anEventThatIsReadLateDoesNotGoToALaterUseOfItsKey() throws InterruptedException {
+        now.set(Instant.now().getEpochSecond() + 30 * DAY);
+        refund(now.get() - 50, true, 8);
+        ledger.skip(Duration.ofDays(33));
+        node.pay("k", 500);
+        try (var _ = healer(new SimpleMeterRegistry(), true)) {
+            now.addAndGet(100);
+            await(() -> refunded() > 0 || node.get("/v1/exceptions").json().toString().contains("unmatched"));
+        }
+        assertThat(refunded()).isZero();
+    }
+
+    @Test
     void anotherNodeGoesOnFromTheSavedPositionAndSkipsNothingThatFailed() throws InterruptedException {
         refund(9_800, false, 1);
         var registry = new SimpleMeterRegistry();

@@ -95,6 +95,40 @@ class StripeTest {
         expect("succeeded 10000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChargeThatHasNoFileDoesNotGoToALaterUseOfItsKey(boolean labelled) {
+        Sale old = sale().pay();
+        rig.account.take();
+        rig.ledger.skip(Duration.ofDays(33));
+        rig.account.second += Duration.ofDays(33).toSeconds();
+        rig.node.keyed("/v1/accounts", "", "{'id':'ann','kind':'customer','currency':'USD','opening_balance':10000}");
+        rig.node.keyed("/v1/payments", "k",
+                "{'customer':'ann','merchant':'k','amount':10000,'fee':0,'currency':'USD'}");
+        old.refund(2500, "succeeded", labelled ? Map.of("payledger_key", "k") : Map.of());
+        assertThat(rig.push()).containsOnly("200 exception");
+        expect("pending 20000", "unmatched");
+
+        sale().pay().refund(100);
+        rig.push();
+        expect("succeeded 19900", "unmatched");
+    }
+
+    @Test
+    void anAuthorisationFromDaysBeforeItsPaymentOutlivesTheKey() {
+        rig.ledger.skip(Duration.ofDays(40));
+        rig.account.second += Duration.ofDays(35).toSeconds();
+        Sale sale = rig.sale("late", 500).authorize();
+        rig.push();
+        rig.pay("late", 500);
+        sale.capture(500);
+        rig.push();
+        rig.ledger.skip(Duration.ofDays(33));
+        sale.refund(100);
+        assertThat(rig.push()).containsOnly("200 applied");
+        assertThat(rig.node.balance("late")).isEqualTo(400);
+    }
+
     @Test
     void whatMovedNothingIsIgnored() {
         Sale sale = sale().decline().authorize();

@@ -1,0 +1,75 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.Recorded;
+
+/**
+ * Tells a notice that names a key from one that is meant for an earlier use of that key. The ledger has forgotten the
+ * earlier use, so it can go only by the notice's own times and amounts.
+ */
+final class KeyReuse {
+    private final LedgerRules rules;
+    private final Header header;
+    private final Leaps leaps;
+
+    KeyReuse(LedgerRules rules, Header header, Leaps leaps) {
+        this.rules = rules;
+        this.header = header;
+        this.leaps = leaps;
+    }
+
+    /** @param listed the time before which the processor's list puts the notice, or 0 */
+    boolean isSuspect(Notice notice, long listed, Recorded payment) {
+        if (!mayHaveForgottenAKey()) return false;
+        long amount = PaymentTerms.of(payment).amount();
+        return switch (notice) {
+            case Notice.Plain(Fact fact, long time) ->
+                fact.amount() > amount || isStale(time, payment.time()) || isStale(listed, payment.time());
+            case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Captured(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Failed(Charge charge) -> isSuspect(charge, 0, payment);
+            case Notice.Refund refund -> isSuspect(refund.charge(), refund.time(), payment);
+            case Notice.Dispute dispute -> isSuspect(dispute.charge(), dispute.time(), payment);
+        };
+    }
+
+    /** Whether something that was listed at a time is too old for any payment that is yet to be made. */
+    boolean isTooOldToWait(long listed) {
+        return mayHaveForgottenAKey() && isStale(listed, header.clock);
+    }
+
+    /** The horizon passes 0 once the ledger has run for a key's life. The key's own shard may have run a window longer. */
+    private boolean mayHaveForgottenAKey() {
+        return header.follows(RuleVersion.V0_4) && header.ageing.horizon(header.clock) + rules.windowMicros() > 0;
+    }
+
+    /**
+     * A card may be authorised days before its payment is recorded. So a charge of the right amount is believed unless
+     * it is nearer to the latest time at which the key could have been used before.
+     */
+    private boolean isSuspect(Charge charge, long eventTime, Recorded payment) {
+        if (charge.created() == 0) return isStale(eventTime, payment.time());
+        Cause.Earlier hold = ((Cause.Payment) payment.cause()).hold();
+        long amount = PaymentTerms.of(payment).amount();
+        boolean sameAmount = charge.amount() == amount || charge.captured() == amount;
+        return lead(charge.created(), payment.time() - (hold == null ? 0 : hold.micros())) > (sameAmount
+                ? rules.keyLifeMicros() / 2
+                : rules.windowMicros());
+    }
+
+    /** Had such a fact come at once, it would have been given up before the payment came. */
+    private boolean isStale(long processorTime, long ledgerTime) {
+        return processorTime != 0 && lead(processorTime, ledgerTime) > rules.windowMicros();
+    }
+
+    /** No more than the time from one to the other, even if ledger time has followed a wrong date. */
+    private long lead(long processorTime, long ledgerTime) {
+        long date = ledgerTime - Math.max(0, header.clock - leaps.dateMicros());
+        return header.ageing.leastSince(processorTime, header.clock) - header.ageing.leastSince(date, header.clock);
+    }
+}
