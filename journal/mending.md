@@ -65,9 +65,6 @@ again under its old identity. The source keeps each home that it packed, since n
 The main simulation then failed 3 of 60,000 seeds with nothing lost: a mender read the logs while a move was ending, and resumed it after
 the slots had come back. The source now checks its own log when it is told to resume.
 
-**Not mended.** A slot that moved more than once within the lost time: with overlapping moves, about a fifth of the stories failed
-before those fixes, and that workload was not run again.
-
 ## Debt that two homes disagree on
 
 A source that has lost a move acts as the home until its janitor has asked the others. What it borrowed meanwhile stayed on `owed:`,
@@ -77,3 +74,26 @@ Once it did, it failed within its usual 300 seeds.
 The first plan was a new command that carried the balance of `owed:` to the home, with a comparison against late delivery. None is needed.
 `owed:` shares its account's slot and only a home posts to it, so every other part of it is final. A rejoining part of `owed:` is now frozen with
 the sums that it reports, and the home sets its debt from its own sums and the frozen ones. Anything repaid twice is paid back.
+
+## Slots that moved more than once
+
+That design matched whole moves between two shards. With frequent, overlapping moves on four shards, up to three of them forced, and
+sometimes a second loss during the mending, 739 of 1,000 stories failed: 169 left a slot with two owners or none, 444 lost an account that
+was opened after the force, and the rest had wrong or unreadable balances.
+
+| Option | Why not |
+|---|---|
+| Forbid a second move until every replica holds the first | A survivor may be an old copy, and one dead node would stop growth |
+| Give each slot to the target of the latest move that anyone remembers | The shards in between would keep no trace, and a second loss would then forget their keys |
+| **Each shard catches up slot by slot, oldest move first** | Chosen |
+
+A shard receives a slot that was sent to it after the last move that it knows, and gives up one that anybody received after that move.
+The second rule bridges moves that both sides have lost. The rest followed:
+
+- A lost receipt is copied again by queries alone, since the source may own the slots again, or be busy with another move.
+- A shard that gives slots up while in doubt has too few claims for them. If its target then loses them too, it takes over that doubt.
+- A part and its home take the later of their two eras. With nothing lost, neither can hear of a later one.
+- Homes that arrived in a move which was never finished are given up during the walk.
+- A shard in doubt opens no account, since the slot may be another's. That was a wrong answer with a single move as well.
+
+Then none of 6,000 stories failed. **Still not mended:** moves that 0.3.0 made, of which there is no log.

@@ -2,7 +2,6 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +15,8 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
 
 /**
- * A forced quorum may lose a shard's side of a move. Its slots would then have two owners, who would each claim the same
- * key, or none. So each move that the other side remembers and this shard does not is done again, the oldest first.
+ * A forced quorum may lose a shard's side of some moves. Their slots would then have two owners, who would each claim
+ * the same key, or none. So the shard catches up with what the others remember, one {@link MoveGaps gap} at a time.
  */
 final class LostMoves {
     private final Calls calls;
@@ -33,8 +32,10 @@ final class LostMoves {
 
     /** Takes every lost move a step further, and completes once none is left. It fails if one must wait. */
     CompletableFuture<Boolean> redo() {
-        return Futures.loop(true, _ -> histories().thenCompose(histories -> oldestLost(histories)
-                .map(step -> redo(step).thenApply(Optional::of)).orElseGet(() -> completedFuture(Optional.empty()))));
+        return Futures.loop(true,
+                _ -> histories().thenCompose(histories -> new MoveGaps(shard, histories).oldest(inDoubt)
+                        .map(gap -> close(gap, histories).thenApply(Optional::of))
+                        .orElseGet(() -> completedFuture(Optional.empty()))));
     }
 
     /**
@@ -52,36 +53,24 @@ final class LostMoves {
 
     private CompletableFuture<List<MoveHistory>> histories() {
         return Futures.all(IntStream.range(0, calls.shards()).boxed().toList(),
-                each -> calls.read(each, new Query.MovesWith(shard)).thenApply(MoveHistory.class::cast));
-    }
-
-    private Optional<Step> oldestLost(List<MoveHistory> histories) {
-        MoveHistory own = histories.get(shard);
-        return IntStream.range(0, histories.size()).filter(other -> other != shard).mapToObj(histories::get)
-                .flatMap(theirs -> theirs.steps().stream().filter(step -> isLost(step, own, theirs)))
-                .min(Comparator.comparingLong(step -> step.move().started()));
-    }
-
-    /** A move whose slots have since gone back to its source needs nothing more. */
-    private boolean isLost(Step step, MoveHistory own, MoveHistory theirs) {
-        Move move = step.move();
-        if (step.stage() == Stage.SENT) {
-            return inDoubt && !own.steps().contains(new Step(move, Stage.RECEIVED))
-                    && theirs.slots().shardOf(move.from()) != move.source();
-        }
-        return !own.steps().contains(new Step(move, Stage.SENT)) && own.slots().shardOf(move.from()) == shard
-                && (step.stage() == Stage.RECEIVED || own.leaving() == null);
+                each -> calls.read(each, new Query.Moves()).thenApply(MoveHistory.class::cast));
     }
 
     /** A move that its target has only begun to receive is finished later, once the lost claims can go with it. */
-    private CompletableFuture<Boolean> redo(Step step) {
-        Move move = step.move();
-        return calls.write(move.source(), new Command.ResumeMove(move, step.stage()))
-                .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.Moving(Move underWay))) return completedFuture(true);
-                    return underWay.equals(move) && step.stage() == Stage.RECEIVING
-                            ? completedFuture(true)
-                            : new SlotMover(calls).finish(underWay);
-                });
+    private CompletableFuture<Boolean> close(Step gap, List<MoveHistory> histories) {
+        Move move = gap.move();
+        SlotMover mover = new SlotMover(calls);
+        if (gap.stage() == Stage.SENT) {
+            Move unfinished = histories.get(move.source()).leaving();
+            return unfinished != null && unfinished.started() == move.started() && unfinished.overlaps(move)
+                    ? mover.finish(unfinished)
+                    : mover.sendAgain(move);
+        }
+        return calls.write(shard, new Command.ResumeMove(move, gap.stage())).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Moving(Move underWay))) return completedFuture(true);
+            return underWay.equals(move) && gap.stage() == Stage.RECEIVING
+                    ? completedFuture(true)
+                    : mover.finish(underWay);
+        });
     }
 }

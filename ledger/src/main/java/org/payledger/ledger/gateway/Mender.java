@@ -22,6 +22,8 @@ final class Mender {
     private final SpanReads spans;
     private final int shard;
     private final int forcedQuorums;
+    /** Every move that began before this time is over. */
+    private long settled;
     private int other;
     private byte[] cursor = new byte[0];
     private boolean done;
@@ -49,9 +51,10 @@ final class Mender {
 
     /** Fails until lost moves of slots have been done again. */
     private CompletableFuture<Boolean> awaitHomes() {
+        settled = calls.clock();
         return new LostMoves(calls, shard, false).areHomesSettled()
-                .thenApply(settled -> {
-                    if (!settled) throw new Unavailable("a move of slots is unfinished", false);
+                .thenApply(areSettled -> {
+                    if (!areSettled) throw new Unavailable("a move of slots is unfinished", false);
                     return true;
                 });
     }
@@ -77,6 +80,12 @@ final class Mender {
                 .thenCompose(memory -> calls.write(tie.shard(), new Command.Remind(id, memory.orElse(null))))
                 .thenCompose(reply -> reply instanceof Reply.Standing part
                         ? calls.writeHome(id, new Command.Rejoin(id, part))
-                        : completedFuture(reply));
+                        : disown(tie));
+    }
+
+    /** A shard that shows no part may take itself for the home. */
+    private CompletableFuture<Reply> disown(Reply.Ties.Tie tie) {
+        return calls.write(tie.shard(), new Command.Disown(tie.account(), settled))
+                .thenCompose(reply -> reply instanceof Reply.Ok ? mend(tie) : completedFuture(reply));
     }
 }

@@ -15,25 +15,25 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /**
- * After a shard's quorum has been forced, gives it the claims that every other shard's later results imply, so that it
+ * After a shard's quorum has been forced, gives it the claims that every shard's later results imply, so that it
  * may make new ones. After a failure it goes on from where it was.
  */
 final class Reclaimer {
     private final Calls calls;
     private final int shard;
-    /** For each other shard, the cursor of the last page that was delivered. */
+    /** For each shard, the cursor of the last page that was delivered. */
     private final Map<Integer, byte[]> cursors = new HashMap<>();
     private @Nullable Doubt doubt;
-    private int settledCount = -1;
+    private boolean neverForced;
 
     Reclaimer(Calls calls, int shard) {
         this.calls = calls;
         this.shard = shard;
     }
 
-    /** Costs nothing once the shard has heard of this many forced quorums, and has no doubt. */
+    /** Costs nothing on a shard that has never been forced. Any other may take over a doubt with slots. */
     CompletableFuture<?> run(int forcedQuorums) {
-        if (forcedQuorums == settledCount) return completedFuture(true);
+        if (forcedQuorums == 0 && neverForced) return completedFuture(true);
         return doubts().thenCompose(first -> first.doubt() == null
                 ? completedFuture(first)
                 : new LostMoves(calls, shard, true).redo().thenCompose(_ -> doubts())).thenCompose(state -> {
@@ -41,12 +41,12 @@ final class Reclaimer {
                     if (open == null || !open.equals(doubt)) cursors.clear();
                     doubt = open;
                     if (open == null) {
-                        settledCount = state.forcedQuorums();
+                        neverForced = state.forcedQuorums() == 0;
                         return completedFuture(Reply.OK);
                     }
-                    List<Integer> others = IntStream.range(0, calls.shards()).filter(other -> other != shard).boxed()
-                            .toList();
-                    return Futures.all(others, other -> fetch(open, other))
+                    // Until the fences were up, a step of a lost move could still arrive somewhere.
+                    return Futures.all(IntStream.range(0, calls.shards()).boxed().toList(), each -> fetch(open, each))
+                            .thenCompose(_ -> new LostMoves(calls, shard, true).redo())
                             .thenCompose(_ -> calls.write(shard, new Command.Reclaim(open, List.of(), true)));
                 });
     }

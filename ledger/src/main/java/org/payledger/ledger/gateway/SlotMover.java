@@ -45,10 +45,21 @@ final class SlotMover {
      * quorum has lost its beginning, and then the target must not be told that it has everything.
      */
     CompletableFuture<Boolean> finish(Move move) {
-        return calls.read(move.target(), new Query.Doubts()).thenCompose(target -> then(
-                copy(move, cursor -> new Query.Claims(move, cursor), false),
-                () -> then(handOver(move, ((Reply.Doubting) target).forcedQuorums()),
-                        () -> repeat(move, _ -> new Command.EndMove(move)))));
+        return acceptance(move).thenCompose(accept -> then(copy(move, cursor -> new Query.Claims(move, cursor), false),
+                () -> then(handOver(move, accept), () -> repeat(move, _ -> new Command.EndMove(move)))));
+    }
+
+    /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
+    CompletableFuture<Boolean> sendAgain(Move move) {
+        return acceptance(move).thenCompose(accept -> then(copy(move, cursor -> new Query.Claims(move, cursor), false),
+                () -> then(copy(move, cursor -> new Query.FormerHomes(move, cursor), false),
+                        () -> deliver(move, accept).thenApply(_ -> true))));
+    }
+
+    private CompletableFuture<Command.Accept> acceptance(Move move) {
+        return calls.read(move.target(), new Query.Doubts()).thenCombine(calls.read(move.source(), new Query.Doubts()),
+                (target, source) -> new Command.Accept(move, ((Reply.Doubting) target).forcedQuorums(),
+                        (Reply.Doubting) source));
     }
 
     /** Slots cannot come back to a shard until the move that took them away has ended, and its driver may be gone. */
@@ -59,11 +70,11 @@ final class SlotMover {
                         : completedFuture(true));
     }
 
-    private CompletableFuture<Boolean> handOver(Move move, int forcedQuorums) {
+    private CompletableFuture<Boolean> handOver(Move move, Command.Accept accept) {
         long start = calls.clock();
         return then(repeat(move, cursor -> new Command.Pack(move, cursor)),
                 () -> then(copy(move, cursor -> new Query.Packed(move, cursor), true),
-                        () -> deliver(move, new Command.Accept(move, forcedQuorums)).thenApply(_ -> {
+                        () -> deliver(move, accept).thenApply(_ -> {
                             pausedMicros += calls.clock() - start;
                             return true;
                         })));

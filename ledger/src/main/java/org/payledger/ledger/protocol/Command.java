@@ -147,15 +147,15 @@ public sealed interface Command {
      * To a target: everything has arrived, so it starts serving the slots.
      *
      * @param forcedQuorums its count before anything was sent, since a forced quorum may have lost some of that
+     * @param source the source's count and doubt at that time
      */
     @Tag(122)
-    record Accept(Move move, int forcedQuorums) implements Command {}
+    record Accept(Move move, int forcedQuorums, Reply.Doubting source) implements Command {}
 
     /**
-     * To a source, after a forced quorum on either side: takes a move up again, unless one is under way.
+     * To a source, after a forced quorum: takes a move up again, unless one is under way.
      *
-     * @param remembered what the side that lost nothing remembers. If the target has received the slots, the source
-     *        stops serving them at once
+     * @param remembered what the target remembers. If it has received the slots, the source stops serving them at once
      */
     @Tag(123)
     record ResumeMove(Move move, Reply.MoveHistory.Stage remembered) implements Command {}
@@ -167,6 +167,10 @@ public sealed interface Command {
     /** To a source whose target owns the slots: throws away some of what it packed. The last call ends the move. */
     @Tag(23)
     record EndMove(Move move) implements Command {}
+
+    /** To a shard that has an account's home without its slot, from a move that was never finished: gives it up. */
+    @Tag(125)
+    record Disown(String account, long settled) implements Command {}
 
     /** To a part, after a forced quorum: takes in whatever its home's link remembers and it does not. */
     @Tag(50)

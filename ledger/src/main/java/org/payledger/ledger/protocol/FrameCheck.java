@@ -101,7 +101,11 @@ public final class FrameCheck {
                 move(unpack.move());
                 unpack.parcels().forEach(FrameCheck::parcel);
             }
-            case Command.Accept accept -> move(accept.move());
+            case Command.Accept accept -> {
+                move(accept.move());
+                if (accept.source().doubt() != null) time(accept.source().doubt().after());
+            }
+            case Command.Disown disown -> time(disown.settled());
             case Command.ResumeMove resume -> move(resume.move());
             case Command.EndMove end -> move(end.move());
             case Command.Reclaim reclaim -> reclaim.claims().forEach(FrameCheck::parcel);

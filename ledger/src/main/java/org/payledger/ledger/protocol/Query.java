@@ -17,7 +17,7 @@ public sealed interface Query {
     /** Whether the reply can be long, so that the query should have a frame to itself. */
     default boolean bulky() {
         return switch (this) {
-            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,ImpliedClaims _ ->
+            case Homes _,Entries _,Records _,Anomalies _,ParkedNotices _,Referrals _,Claims _,Packed _,FormerHomes _,ImpliedClaims _ ->
                 true;
             default -> false;
         };
@@ -107,7 +107,7 @@ public sealed interface Query {
         public static final int PAGE = 2000;
     }
 
-    /** The claims of moving slots, while the source still serves them. */
+    /** The claims of moving slots, while the source still serves them, or of a move that has ended. */
     @Tag(17)
     record Claims(Move move, byte[] cursor) implements Query {}
 
@@ -123,9 +123,13 @@ public sealed interface Query {
     @Tag(50)
     record Ties(int other, byte[] cursor) implements Query {}
 
-    /** This shard's side of each move that another shard had a part in. */
+    /** This shard's side of each move that it had a part in. */
     @Tag(122)
-    record MovesWith(int other) implements Query {}
+    record Moves() implements Query {}
+
+    /** The homes that the source gave away with the slots of a move that has ended. */
+    @Tag(123)
+    record FormerHomes(Move move, byte[] cursor) implements Query {}
 
     /** Whether this shard may have lost claims. */
     @Tag(90)

@@ -83,12 +83,24 @@ final class LostClaims {
         return state.forcedQuorums;
     }
 
-    /** The slots of a move that was lost are in doubt too, since the shard may have served them. */
-    void received(Move move) {
+    /**
+     * The slots of a move that was lost are in doubt too, since the shard may have served them. A source that gave them
+     * up while it was in doubt has sent too few claims, so the search then goes back as far as its own.
+     */
+    void received(Move move, @Nullable Doubt source) {
         Doubt doubt = state.doubt;
-        if (doubt == null) return;
-        save(new Stored(state.forcedQuorums, new Doubt(doubt.shard(), doubt.forcedQuorums(), doubt.after(),
-                doubt.slots().assign(move.from(), move.to(), territory.shard))));
+        // A source sends too few only to a shard that had the slots already, and has lost them.
+        if (doubt == null && (source == null || state.forcedQuorums == 0)) return;
+        long after = Math.min(doubt == null ? header.clock : doubt.after(),
+                source == null ? header.clock : source.after());
+        SlotMap slots = doubt == null ? territory.map() : doubt.slots().assign(move.from(), move.to(), territory.shard);
+        save(new Stored(state.forcedQuorums, new Doubt(territory.shard, state.forcedQuorums, after, slots)));
+    }
+
+    /** Whether another shard has put up a fence here after more forced quorums than these. */
+    boolean hasBeenForcedSince(int shard, int forcedQuorums) {
+        return fences.all.stream()
+                .anyMatch(fence -> fence.doubt.shard() == shard && fence.doubt.forcedQuorums() > forcedQuorums);
     }
 
     Reply fence(Doubt doubt) {

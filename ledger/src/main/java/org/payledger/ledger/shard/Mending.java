@@ -59,7 +59,7 @@ final class Mending {
         List<Reply.Ties.Tie> ties = new ArrayList<>();
         for (Rows.Row<AccountRow> row : page.rows()) {
             String id = RowKeys.accountOf(row.key());
-            if (!(row.value().role() instanceof AccountRow.AtHome home)) {
+            if (!(row.value().role() instanceof AccountRow.AtHome home) || !territory.owns(RowKeys.slotOf(row.key()))) {
                 ties.add(new Reply.Ties.Tie(id, territory.shard));
             } else if (home.links() > 0 && book.link(book.get(id), other) != null) {
                 ties.add(new Reply.Ties.Tie(id, other));
@@ -78,6 +78,7 @@ final class Mending {
                     home.link().counters().era());
         }
         if (part == null || !(part.role() instanceof AccountRow.Away away)) return Reply.ABSENT;
+        if (home != null) part.setCounters(inEraOf(home.link().counters(), part.counters()));
         if (home != null && home.link().counters().era() == part.counters().era()) {
             Counters link = home.link().counters();
             part.receive(link);
@@ -102,6 +103,7 @@ final class Mending {
         Link link = book.link(home, part.shard());
         if (link == null)
             link = new Link(part.shard(), 0, new Counters(part.counters().era(), Exact.ZERO, Exact.ZERO), null);
+        link = link.with(inEraOf(part.counters(), link.counters()));
         if (link.counters().era() != part.counters().era()) return Reply.ABSENT;
 
         Counters counters = link.counters().receive(link.counters().dueFrom(part.counters()));
@@ -151,6 +153,13 @@ final class Mending {
         while (!home.kind.unlimited() && home.rights().compareTo(rights) < 0) {
             postings.borrowUpTo(home, rights);
         }
+    }
+
+    /** Unless one side has lost a move, neither ever hears of an era that is later than its own. */
+    private Counters inEraOf(Counters other, Counters own) {
+        return header.follows(RuleVersion.V0_4) && other.era() > own.era()
+                ? new Counters(other.era(), own.given(), own.received())
+                : own;
     }
 
     /** A link that has done nothing may be to a part that was never opened. */

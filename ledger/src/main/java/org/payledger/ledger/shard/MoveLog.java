@@ -26,22 +26,36 @@ final class MoveLog {
         rows.put(key(move), new Step(move, stage));
     }
 
-    boolean hasSent(Move move) {
-        return new Step(move, Stage.SENT).equals(rows.get(key(move)));
+    /** Whether the shard has done its side of this move, or of a later one, in any of its slots. */
+    boolean hasReached(Move move) {
+        return since(move.started()).stream()
+                .anyMatch(step -> step.stage() != Stage.RECEIVING && step.move().overlaps(move));
     }
 
-    Reply with(int other) {
+    /** Whether the shard has sent these slots, perhaps among others. */
+    boolean hasSent(Move move) {
+        return since(move.started()).stream()
+                .anyMatch(step -> step.stage() == Stage.SENT && step.move().includes(move));
+    }
+
+    /** Whether a slot may still be on its way here, given that every move that began before a time is over. */
+    boolean isArriving(int slot, long settled) {
+        return since(settled).stream().anyMatch(step -> step.stage() == Stage.RECEIVING && step.move().covers(slot));
+    }
+
+    Reply history() {
+        return new Reply.MoveHistory(territory.map(), territory.leaving(), since(0));
+    }
+
+    private List<Step> since(long time) {
         List<Step> steps = new ArrayList<>();
-        rows.store().scan(Table.REGISTERS, RowKeys.MOVES, (key, value) -> {
-            if (!RowKeys.startsWith(key, RowKeys.MOVES)) return false;
-            Step step = rows.codec().decode(value);
-            if (step.move().source() == other || step.move().target() == other) steps.add(step);
-            return true;
-        });
-        return new Reply.MoveHistory(territory.map(), territory.leaving(), steps);
+        rows.store().scan(Table.REGISTERS, RowKeys.timed(RowKeys.MOVES, time, 0),
+                (key, value) -> RowKeys.startsWith(key, RowKeys.MOVES) && steps.add(rows.codec().decode(value)));
+        return steps;
     }
 
     private static byte[] key(Move move) {
-        return RowKeys.timed(RowKeys.MOVES, move.started(), move.source());
+        return RowKeys.concat(RowKeys.timed(RowKeys.MOVES, move.started(), move.source()),
+                RowKeys.concat(RowKeys.slot(move.from()), RowKeys.slot(move.to())));
     }
 }

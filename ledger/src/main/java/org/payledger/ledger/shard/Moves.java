@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -67,12 +68,13 @@ final class Moves {
         return leaving();
     }
 
-    /** The other side has a step of this move that one of the two has lost. */
+    /** The target has a step of a move that this shard has lost. */
     Reply resume(Command.ResumeMove command) {
         Move move = command.move();
-        boolean owned = territory.owns(move.from());
         // What the sender saw may be out of date, and a move that has ended must not take the slots away again.
-        if (command.remembered() == Stage.SENT ? owned : !owned || log.hasSent(move)) return leaving();
+        if (!territory.owns(move.from()) || territory.endOfRange(move.from()) < move.to() || log.hasReached(move)) {
+            return leaving();
+        }
         Move leaving = territory.leaving();
         // A move that waits for the doubt to end gives way to one that the doubt waits for, and is resumed afterwards.
         boolean givesWay = leaving != null && lost.inDoubt() && territory.owns(leaving.from())
@@ -105,7 +107,7 @@ final class Moves {
      * unfinished, or a repeated step of that move would give them away again.
      */
     Reply receiving(Move move, Supplier<Reply> action) {
-        if (arrived.get(RowKeys.arrived(move)) != null) return Reply.OK;
+        if (arrived.get(RowKeys.arrived(move)) != null || log.hasReached(move)) return Reply.OK;
         Move leaving = territory.leaving();
         return leaving != null && leaving.overlaps(move) ? Reply.LATER : action.get();
     }
@@ -130,6 +132,7 @@ final class Moves {
     }
 
     Reply claims(Move move, byte[] cursor) {
+        if (!move.equals(territory.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         noteCopying(move);
         Rows.Page<ClaimRow> page = page(keys.claims, move, cursor);
         List<Parcel> parcels = new ArrayList<>();
@@ -140,6 +143,31 @@ final class Moves {
             }
         }
         return new Reply.Parcels(parcels, page.next());
+    }
+
+    Reply formerHomes(Move move, byte[] cursor) {
+        if (!hasEnded(move)) return Reply.ABSENT;
+        byte[] end = RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.slot(move.to()));
+        Rows.Page<Parcel> page = packed.page(
+                cursor.length == 0 ? RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.slot(move.from())) : cursor,
+                key -> Arrays.compareUnsigned(key, end) < 0, ROWS_PER_STEP);
+        return new Reply.Parcels(page.map(Rows.Row::value), page.next());
+    }
+
+    private boolean hasEnded(Move move) {
+        Move leaving = territory.leaving();
+        return log.hasSent(move) && (leaving == null || !leaving.includes(move));
+    }
+
+    /** Mending then joins the part to the true home, like any other whose link was lost. */
+    Reply disown(String id, long settled) {
+        Account stray = book.find(id);
+        if (stray == null || !stray.isHome() || territory.owns(stray.slot()) || isLeaving(stray.slot())
+                || log.isArriving(stray.slot(), settled)) {
+            return Reply.ABSENT;
+        }
+        demote(stray);
+        return Reply.OK;
     }
 
     Reply pack(Move move, byte[] cursor) {
@@ -186,10 +214,15 @@ final class Moves {
     }
 
     Reply accept(Command.Accept command) {
-        if (command.forcedQuorums() != lost.forcedQuorums()) return Reply.LATER;
-        log.note(command.move(), Stage.RECEIVED);
-        lost.received(command.move());
-        return own(command.move());
+        Move move = command.move();
+        if (command.forcedQuorums() != lost.forcedQuorums()
+                || lost.hasBeenForcedSince(move.source(), command.source().forcedQuorums())) {
+            return Reply.LATER;
+        }
+        log.note(move, Stage.RECEIVED);
+        territory.reassign(move);
+        lost.received(move, command.source().doubt());
+        return Reply.OK;
     }
 
     Reply own(Move move) {

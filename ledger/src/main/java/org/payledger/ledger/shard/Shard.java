@@ -294,6 +294,8 @@ public final class Shard {
                 apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, aids));
             case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
                 spans.admit(aids);
+                // The slot may turn out to be another shard's, which would never hear of the account.
+                if (header.follows(RuleVersion.V0_4) && lost.inDoubt()) yield lost.doubts();
                 yield mending.asHome(definition.id(), () -> orders.create(definition, aids));
             }
             case Command.NotifyUnknown(String id, Fact fact) ->
@@ -318,6 +320,7 @@ public final class Shard {
             case Command.Retire(String account, Link link) -> spans.retire(account, link);
             case Command.Freeze(String id, Reply.Part part) -> mending.asHome(id, () -> spans.freeze(id, part));
             case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);
+            case Command.Disown(String id, long settled) -> moves.disown(id, settled);
             case Command.Remind remind -> mending.remind(remind);
             case Command.Rejoin(String id, Reply.Standing part) -> mending.asHome(id, () -> mending.rejoin(id, part));
             case Command.Expire(String account) -> holds.expire(account);
@@ -390,10 +393,11 @@ public final class Shard {
             case Query.ParkedNotices parked -> early.read(parked);
             case Query.Referrals _ -> anomalies.referrals();
             case Query.Overdue _ -> overdue.find();
-            case Query.Claims(Move move, byte[] cursor) -> moves.during(move, () -> moves.claims(move, cursor));
+            case Query.Claims(Move move, byte[] cursor) -> moves.claims(move, cursor);
+            case Query.FormerHomes(Move move, byte[] cursor) -> moves.formerHomes(move, cursor);
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(move, cursor));
             case Query.Leaving _ -> moves.unattended();
-            case Query.MovesWith(int other) -> moveLog.with(other);
+            case Query.Moves _ -> moveLog.history();
             case Query.Doubts _ -> lost.doubts();
             case Query.ImpliedClaims implied -> lost.implied(implied);
             case Query.Ties(int other, byte[] cursor) -> mending.ties(other, cursor);

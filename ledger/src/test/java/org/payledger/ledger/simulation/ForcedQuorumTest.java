@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,8 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
 
 /**
  * Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say, and no key
@@ -42,38 +45,53 @@ final class ForcedQuorumTest {
     @Test
     void accountsAreMended() {
         // In the last three, an account's creation is lost while its slot moves.
-        LongStream.concat(LongStream.range(0, SEEDS), LongStream.of(18_389, 18_539, 24_863)).parallel()
-                .forEach(seed -> {
-                    try {
-                        new Story(seed).run();
-                    } catch (RuntimeException | AssertionError failure) {
-                        throw new AssertionError("seed " + seed, failure);
-                    }
-                });
+        play(LongStream.concat(LongStream.range(0, SEEDS), LongStream.of(18_389, 18_539, 24_863)),
+                seed -> new Story(seed, false));
+    }
+
+    @Test
+    void slotsThatMovedManyTimesInTheLostTimeGetOneOwner() {
+        play(LongStream.range(0, SEEDS / 2), seed -> new Story(seed, true));
+    }
+
+    private static void play(LongStream seeds, LongFunction<Story> story) {
+        seeds.parallel().forEach(seed -> {
+            try {
+                story.apply(seed).run();
+            } catch (RuntimeException | AssertionError failure) {
+                throw new AssertionError("seed " + seed, failure);
+            }
+        });
     }
 
     private static final class Story {
         static final long SECOND = 1_000_000;
         static final long DAY = 86_400 * SECOND;
-        static final int SHARDS = 3;
         static final int SLOTS_PER_MOVE = SlotMap.SLOTS / 8;
         static final String USD = Buyers.USD;
 
         final World world;
+        final int shards;
         final boolean moving;
+        /** Whether moves are frequent and overlap, and more shards lose more. */
+        final boolean restless;
         final Gateway gateway;
         final SplittableRandom random;
         final List<Janitor> janitors;
         final List<Recorded> payments = new ArrayList<>();
         final Map<String, Order> sent = new LinkedHashMap<>();
+        /** The accounts that were opened after the latest loss. */
+        final List<AccountDefinition> opened = new ArrayList<>();
         int moves;
 
-        Story(long seed) {
-            world = new World(seed, new LedgerRules(seed, DAY, DAY, DAY, SECOND), SHARDS, 0);
-            moving = seed % 2 == 1;
+        Story(long seed, boolean restless) {
+            this.restless = restless;
+            shards = restless ? 4 : 3;
+            world = new World(seed, new LedgerRules(seed, DAY, DAY, DAY, SECOND), shards, 0);
+            moving = restless || seed % 2 == 1;
             gateway = world.newGateway();
             random = world.random;
-            janitors = IntStream.range(0, SHARDS).mapToObj(shard -> new Janitor(gateway, shard)).toList();
+            janitors = IntStream.range(0, shards).mapToObj(shard -> new Janitor(gateway, shard)).toList();
         }
 
         void run() {
@@ -90,10 +108,12 @@ final class ForcedQuorumTest {
                     startMove();
                     world.pass(random.nextLong(15_000));
                 }
-                for (int shard : random.ints(random.nextInt(1, 3), 0, SHARDS).toArray()) {
-                    SimulatedShard loser = world.shards.get(shard);
-                    int kept = random.nextInt(forced == 1 ? 0 : loser.entries() * 3 / 4, loser.entries() + 1);
-                    janitors.get(shard).noteForcedQuorums(loser.loseAllBut(kept));
+                lose(forced == 1);
+                if (restless && random.nextInt(3) == 0) {
+                    // Another loss comes in the middle of the mending.
+                    janitors.forEach(Janitor::run);
+                    world.pass(random.nextLong(80_000));
+                    lose(forced == 1);
                 }
                 race();
                 sweep(moving ? 12 : 4);
@@ -104,12 +124,21 @@ final class ForcedQuorumTest {
             checkKeys();
         }
 
+        void lose(boolean deep) {
+            opened.clear();
+            for (int shard : random.ints(random.nextInt(1, shards), 0, shards).toArray()) {
+                SimulatedShard loser = world.shards.get(shard);
+                int kept = random.nextInt(deep ? 0 : loser.entries() * 3 / 4, loser.entries() + 1);
+                janitors.get(shard).noteForcedQuorums(loser.loseAllBut(kept));
+            }
+        }
+
         void trade(int steps) {
             for (int i = 0; i < steps; i++) {
                 String merchant = pick(Buyers.MERCHANTS);
                 long amount = random.nextLong(4, 60);
                 int kind = random.nextInt(10);
-                if (moving && i % 10 == 9) {
+                if (restless ? i % 4 == 3 : moving && i % 10 == 9) {
                     move();
                 } else if (kind == 0) {
                     sweep(2);
@@ -131,10 +160,11 @@ final class ForcedQuorumTest {
             world.await(startMove());
         }
 
-        /** Each slot moves once, as when a cluster grows. */
+        /** Unless the story is restless, each slot moves once, as when a cluster grows. */
         CompletableFuture<Pause> startMove() {
-            int from = moves++ * SLOTS_PER_MOVE;
-            return gateway.moveSlots(from, from + SLOTS_PER_MOVE, random.nextInt(SHARDS));
+            int first = restless ? random.nextInt(8) : moves++;
+            int end = restless ? random.nextInt(first + 1, 9) : first + 1;
+            return gateway.moveSlots(first * SLOTS_PER_MOVE, end * SLOTS_PER_MOVE, random.nextInt(shards));
         }
 
         /** Requests before and during the mending may be refused as retryable, but must do no lasting harm. */
@@ -151,10 +181,19 @@ final class ForcedQuorumTest {
                     if (!payments.isEmpty()) gateway.notify(pick(payments).id(), fact);
                 });
             }
+            for (int i = 0; restless && i < 4; i++) {
+                AccountDefinition late = new AccountDefinition("late-" + random.nextInt(), AccountKind.CUSTOMER, USD, 0,
+                        7);
+                gateway.createAccount(late).thenRun(() -> opened.add(late));
+            }
             world.pass(random.nextLong(20_000));
         }
 
         void check() {
+            for (int slot = 0; slot < SlotMap.SLOTS; slot += SLOTS_PER_MOVE / 2) {
+                assertThat(ownersOf(slot)).as("the owners of slot " + slot).isOne();
+            }
+            opened.forEach(late -> assertThat(account(late.id()).available().longValueExact()).isEqualTo(7));
             Map<String, Long> balances = new TreeMap<>();
             for (SimulatedShard shard : world.shards) {
                 for (long position = 1; position <= shard.store.lastPosition(); position++) {
@@ -191,6 +230,11 @@ final class ForcedQuorumTest {
                     .mapToObj(position -> Transaction.CODEC.decode(shard.store.read(position)).cause()))
                     .filter(cause -> cause instanceof Cause.Payment || cause instanceof Cause.Transfer).count();
             assertThat(results).hasSize((int) made);
+        }
+
+        long ownersOf(int slot) {
+            return IntStream.range(0, shards).filter(shard -> !(world.ask(shard,
+                    new Query.Homes(slot, "", slot + 1, 0, 1)) instanceof Reply.Moved)).count();
         }
 
         AccountView account(String id) {

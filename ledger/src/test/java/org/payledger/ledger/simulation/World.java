@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
@@ -26,6 +27,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
@@ -151,10 +153,18 @@ public final class World {
 
     /** Sends one command as a gateway would that has seen no shard's clock. */
     Reply send(int shard, Command command) {
+        return call(shard, ShardPort.Access.FINISH, Frames.COMMANDS, command);
+    }
+
+    Reply ask(int shard, Query query) {
+        return call(shard, ShardPort.Access.READ, Frames.QUERIES, query);
+    }
+
+    private <T> Reply call(int shard, ShardPort.Access access, Codec<T> codec, T call) {
         Encoder out = new Encoder(64);
         Frames.start(out);
-        Frames.COMMANDS.write(out, command);
-        Decoder in = new Decoder(await(newPort().send(shard, ShardPort.Access.FINISH, Frames.finish(out, 0))));
+        codec.write(out, call);
+        Decoder in = new Decoder(await(newPort().send(shard, access, Frames.finish(out, 0))));
         Frames.open(in);
         return Frames.REPLIES.read(in);
     }
