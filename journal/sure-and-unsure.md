@@ -22,8 +22,7 @@ follows is what that model did not cover.
   replicas, where four rebooted machines used to go on without the fifth.
 - **A damaged replica touches nothing until the others turn to it.** It answers pre-votes without any files. If every replica is damaged alike, an
   operator still has them.
-- **A voter leaves by way of being a learner**, and an even group needs its learners for a quorum of all. We remove a dead voter before its successor
-  joins, so groups of two are routine. The model checks learners in every group. Needing them only in even ones is our own argument, and has only
+- **A voter leaves by way of being a learner**, and an even group needs its learners for a quorum of all. Every change of members passes through an even group. The model checks learners in every group. Needing them only in even ones is our own argument, and has only
   been simulated.
 - **A forced quorum begins a lineage**, which every message carries. The count used to hide in the term.
 - **A new cluster still waits for all its founders.** Two directories that are copied again look exactly like two new ones, and we found nothing that
@@ -45,4 +44,4 @@ follows is what that model did not cover.
 ## Limits
 
 A replica that was removed, deleted and invited again is an empty disk to any peer that still has the old members, so it counts as one of the minority
-that may forget. A fork within one term that is hidden behind a checkpoint is not noticed. Two survivors that cannot reach each other can both obey.
+that may forget. A fork within one term that is hidden behind a checkpoint is not noticed.

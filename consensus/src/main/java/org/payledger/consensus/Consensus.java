@@ -44,10 +44,11 @@ public interface Consensus {
     /**
      * Orders a node's replica to go on as the only member of its group, because a majority is gone for good. Whatever
      * was acknowledged but never reached this replica is lost. Only a replica that is running takes the order,
-     * within a second. It declines if it restarts or is paused first, the group has a leader, or a peer has a better claim.
+     * within a second. It declines if it restarts or is paused first, the group has a leader, a peer has a better claim or is
+     * silent without being gone, or it holds nothing itself.
      */
-    static void forceQuorum(Path directory, int group) throws IOException {
-        new ReplicaDirectory(directory, group).giveOrder();
+    static void forceQuorum(Path directory, int group, ForceOrder order) throws IOException {
+        new ReplicaDirectory(directory, group).giveOrder(order);
     }
 
     /**

@@ -54,19 +54,19 @@ public interface Replica<A> {
     CompletableFuture<Void> checkpoint();
 
     /**
-     * Reads back the log and the latest checkpoint's manifest, as a restart would, and says what is damaged. A replica
-     * with damage is then rebuilt if it has peers. A lone one goes on, since its state in memory is all there is.
+     * Reads back the log and the latest checkpoint's manifest, as a restart would, and says what is damaged. Damage is
+     * then treated as by {@link #reportDamage}.
      */
     CompletableFuture<Optional<String>> checkFiles();
 
     /**
-     * Stops the replica because its state cannot be trusted. It is rebuilt from the others if they can do without it,
-     * and otherwise checks its checkpoint and replays its log.
+     * Says that a file of the state machine fails its checksum. The replica is rebuilt once a peer with sound files can do
+     * that, and runs on until then.
      */
-    void halt(String reason);
+    void reportDamage(String what);
 
     /**
-     * Stops the replica because its state is known to be wrong. It stays stopped until a majority of the others take it
+     * Stops the replica because its state is known to be wrong. It stays stopped, across restarts too, until a majority of the others take it
      * back, and keeps its files until it has caught up from them.
      */
     void rebuild(String reason);

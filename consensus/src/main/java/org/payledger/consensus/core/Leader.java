@@ -103,11 +103,15 @@ public final class Leader implements Role {
                 node -> node != absent && (node == raft.self || isCaughtUp(node)) ? Trust.SURE : null);
     }
 
-    /** Lets a follower discard its files if the others can do without it, and counts it out until it is back. */
-    public boolean excuse(int node) {
+    /** Whether a follower could discard its files now. */
+    public boolean canDoWithout(int node) {
+        return mayChangeMembers() && hasQuorumWithout(log.members(), node);
+    }
+
+    /** Counts out a follower that has stopped, until it is back. */
+    public void excuse(int node) {
         Progress follower = followers.get(node);
         if (follower != null) follower.voice = null;
-        return mayChangeMembers() && hasQuorumWithout(log.members(), node);
     }
 
     /** Whether a follower is sure, answers, and is near the end of the log. */

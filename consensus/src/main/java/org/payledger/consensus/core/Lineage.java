@@ -4,7 +4,7 @@ package org.payledger.consensus.core;
  * Which of a group's histories a replica belongs to. Each forced quorum begins a new one, which overrules those before
  * it. Terms and positions can be compared only within a lineage.
  *
- * @param id is random, and decides between quorums that were forced out of each other's reach
+ * @param id rises with the date of the order, and decides between quorums that were forced out of each other's reach
  * @param fromIndex the last entry that the latest forced quorum kept
  */
 public record Lineage(int forcedQuorums, long id, long fromIndex) {

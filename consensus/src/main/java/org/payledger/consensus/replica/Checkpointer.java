@@ -17,6 +17,7 @@ import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.checkpoint.StoredFile;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
+import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
 import org.payledger.runtime.Loop;
 
@@ -36,6 +37,7 @@ final class Checkpointer {
     private final Checkpoints checkpoints;
     private final Applier<?> applier;
     private final StateMachine<?> machine;
+    private final Damage damage;
     /** The latest checkpoint, and those that peers are copying. */
     private final NavigableMap<Long, Manifest> kept = new TreeMap<>();
     private final List<CompletableFuture<Void>> wanted = new ArrayList<>();
@@ -49,7 +51,9 @@ final class Checkpointer {
     private boolean unswept = true;
     private boolean tidying;
 
-    Checkpointer(Site site, Jobs jobs, RaftLog log, ReplicaFiles files, Applier<?> applier, StateMachine<?> machine) {
+    Checkpointer(Site site, Jobs jobs, RaftLog log, ReplicaFiles files, Applier<?> applier, StateMachine<?> machine,
+            Damage damage) {
+        this.damage = damage;
         this.site = site;
         this.jobs = jobs;
         this.log = log;
@@ -120,7 +124,10 @@ final class Checkpointer {
             return checkpoints.read(manifest, file, request.offset(), request.length());
         }).whenComplete((_, failure) -> {
             // A checkpoint that was swept meanwhile is no fault of the disk's.
-            if (failure != null && kept.containsKey(request.index())) jobs.halt(Halt.of(failure));
+            if (failure == null || jobs.hasEnded() || !kept.containsKey(request.index())) return;
+            if (failure instanceof Damaged) damage.ofState = failure.getMessage();
+            else
+                jobs.halt(Halt.of(failure));
         });
     }
 

@@ -19,10 +19,12 @@ final class Halt extends RuntimeException {
         RESTART,
         /** They are sound: open them again after a pause. */
         REOPEN,
-        /** They may be wrong: be rebuilt if the group can do without this replica, or else check them and go on. */
+        /** They may be wrong: be rebuilt if the group can do without this replica, or else go on. */
         DOUBT,
-        /** They are missing or damaged: start afresh once the others turn to this replica. */
+        /** They are damaged: start afresh once a leader can replace them, or the others cannot elect one otherwise. */
         REBUILD,
+        /** There are none: start afresh once the others turn to this replica. */
+        FILL,
         /** Only an operator can say: leave them as they are. */
         STOP
     }

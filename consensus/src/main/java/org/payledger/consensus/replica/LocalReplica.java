@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -14,12 +15,10 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.RaftLog;
-import org.payledger.consensus.core.Trust;
-import org.payledger.consensus.core.Voice;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;
-import org.payledger.ledger.codec.Decoder;
 import org.payledger.runtime.Loop;
+import org.payledger.storage.DamagedStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +29,13 @@ final class LocalReplica<A> implements Replica<A> {
     private static final long CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
-    /** In election timeouts: how long a doubted replica asks to be excused. */
-    private static final int DOUBT_TIMEOUTS = 15;
 
     final Site site;
 
     private final Loop loop;
     private final StateMachine<A> machine;
     private final ForcedQuorum order;
+    private final Repair repair;
     private final StatusBoard board;
     private final ReplicaClock clock;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -49,8 +47,6 @@ final class LocalReplica<A> implements Replica<A> {
     private Lineage lineage = Lineage.FIRST;
     private List<Integer> members = List.of();
     private Plan plan = new Plan.AsTheyAre();
-    /** Whether it has no files that it can use, and waits for the others to turn to it. */
-    private boolean lost;
     private volatile boolean closed;
     private boolean choresRunning;
     private long choresAt;
@@ -64,8 +60,9 @@ final class LocalReplica<A> implements Replica<A> {
         this.machine = machine;
         loop = site.loop();
         order = new ForcedQuorum(site);
-        board = new StatusBoard(site.group(), machine);
         clock = new ReplicaClock(loop, site.timing(), this::doubtMachine);
+        repair = new Repair(site, clock, this::open);
+        board = new StatusBoard(site.group(), machine, repair.damage, order);
         jobs = new Jobs(loop, this::halted);
     }
 
@@ -140,22 +137,22 @@ final class LocalReplica<A> implements Replica<A> {
 
     @Override
     public CompletableFuture<Optional<String>> checkFiles() {
-        return whileRunning(Run::checkFiles);
+        return whileRunning(running -> running.selfCheck.ofLog());
     }
 
     @Override
-    public void halt(String reason) {
-        haltRun(new Halt(Remedy.DOUBT, reason));
+    public void reportDamage(String what) {
+        loop.execute(() -> {
+            if (run != null) repair.damage.ofState = what;
+        });
     }
 
     @Override
     public void rebuild(String reason) {
-        haltRun(new Halt(Remedy.REBUILD, reason));
-    }
-
-    private void haltRun(Halt halt) {
         loop.execute(() -> {
-            if (run != null) jobs.halt(halt);
+            if (run == null) return;
+            jobs.perform(Loop.Workers.URGENT, () -> site.directory().condemn(reason), () -> {});
+            jobs.halt(new Halt(Remedy.REBUILD, reason));
         });
     }
 
@@ -164,7 +161,7 @@ final class LocalReplica<A> implements Replica<A> {
         loop.execute(() -> {
             if (closed) return;
             closed = true;
-            lost = false;
+            repair.endWaiting(plan);
             jobs.halt(new Halt(Remedy.RESTART, "it was closed"));
             board.show(Phase.HALTED, "it was closed");
             jobs.drained().thenCompose(_ -> closeFiles()).handle((_, _) -> clock.advance())
@@ -179,7 +176,7 @@ final class LocalReplica<A> implements Replica<A> {
         Message message = packet.message();
         Run<A> running = run;
         if (running == null) {
-            if (lost && message != null) receiveWhileLost(from, packet.lineage(), message);
+            if (message != null) repair.receive(from, lineage, packet.lineage(), message);
         } else if (packet.lineage().overrules(lineage)) {
             RaftLog log = running.raft.log();
             plan = log.last().index() == 0
@@ -200,10 +197,11 @@ final class LocalReplica<A> implements Replica<A> {
             case Request.Claim claim -> answer(run == null && !jobs.hasEnded() && !order.isDecided()
                     ? Request.Answer.NOT_YET
                     : order.judge(from, claim, run, clock.advance()));
-            case Request.Excuse _ -> {
+            case Request.Excuse(boolean running) -> {
                 Leadership leadership = run == null ? null : run.serving();
-                boolean excused = leadership != null && leadership.leader.excuse(from);
-                yield answer(excused ? Request.Answer.AGREED : Request.Answer.NOT_EXCUSED);
+                yield answer(run == null || leadership == null
+                        ? Request.Answer.NOT_EXCUSED
+                        : run.selfCheck.excuse(leadership.leader, from, running));
             }
             case Request.Compare _ -> run == null
                     ? Jobs.refusal(NOT_RUNNING)
@@ -217,20 +215,14 @@ final class LocalReplica<A> implements Replica<A> {
         return CompletableFuture.completedFuture(Wire.ANSWERS.encode(answer));
     }
 
-    /** Damaged files are left alone until the others show that they can go on, as an operator may yet need them. */
-    private void receiveWhileLost(int from, Lineage theirs, Message message) {
-        if (message instanceof Message.VoteRequest request && !request.binding()) {
-            site.send(from, theirs, new Message.Vote(0, request.ballot(), new Voice(Trust.DAMAGED, 0), true));
-        } else if (message instanceof Message.VoteRequest || message instanceof Message.Append
-                || message instanceof Message.Offer) {
-            plan = new Plan.Renew(theirs);
-            open();
-        }
+    private void open(Plan next) {
+        plan = next;
+        open();
     }
 
     private void open() {
         if (closed) return;
-        lost = false;
+        repair.endWaiting(plan);
         Jobs started = new Jobs(loop, this::halted);
         jobs = started;
         Plan chosen = plan;
@@ -246,7 +238,7 @@ final class LocalReplica<A> implements Replica<A> {
         }, opened -> {
             long now = clock.advance();
             boolean sure = opened.sure() && opening.generation() == site.witness().generation();
-            Run<A> begun = new Run<>(site, started, clock, opened.files(), sure, machine, board::show);
+            Run<A> begun = new Run<>(site, started, clock, opened.files(), sure, machine, repair.damage, board::show);
             run = begun;
             lineage = begun.lineage;
             lookedAtMicros = clock.wallMicros();
@@ -261,9 +253,7 @@ final class LocalReplica<A> implements Replica<A> {
         if (!order.isDecided() || halt.remedy != Remedy.RESTART) order.decline(halt.reason());
         if (halt.remedy == Remedy.RESTART) {
             board.show(Phase.CATCHING_UP, null);
-        } else if (halt.remedy == Remedy.REBUILD && ended == null) {
-            board.show(Phase.REJOINING, halt.reason() + "; it waits for a majority of the others to take it back");
-        } else {
+        } else if (ended != null || (halt.remedy != Remedy.REBUILD && halt.remedy != Remedy.FILL)) {
             LOG.error("The replica of group {} has halted: {}", site.group(), halt.reason(), halt.getCause());
             board.show(Phase.HALTED, halt.reason());
         }
@@ -281,34 +271,16 @@ final class LocalReplica<A> implements Replica<A> {
             case RESTART -> open();
             case REOPEN -> loop.schedule(nextPause(), this::open);
             case DOUBT -> {
-                long pause = nextPause();
-                long until = clock.advance() + pause + DOUBT_TIMEOUTS * site.timing().timeout();
-                loop.schedule(pause, () -> askToBeExcused(until));
+                if (halt.getCause() instanceof DamagedStore found) repair.damage.ofState = found.getMessage();
+                loop.schedule(nextPause(), () -> repair.resolveDoubt(members, lineage));
             }
-            case REBUILD -> {
-                lost = true;
+            case REBUILD, FILL -> {
+                repair.awaitPeers(halt.remedy);
                 board.show(Phase.REJOINING, halt.reason() + "; it waits for a majority of the others to take it back");
             }
             case STOP -> {
             }
         }
-    }
-
-    private void askToBeExcused(long until) {
-        if (closed) return;
-        List<CompletableFuture<Boolean>> answers = site.peersWith(members).stream()
-                .map(peer -> site.ask(peer, new Request.Excuse()).handle((answer, _) -> answer != null
-                        && Wire.ANSWERS.read(new Decoder(answer)) == Request.Answer.AGREED))
-                .toList();
-        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
-            boolean excused = answers.stream().anyMatch(CompletableFuture::resultNow);
-            if (excused || answers.isEmpty() || clock.advance() >= until) {
-                plan = excused ? new Plan.Renew(lineage) : new Plan.Verify();
-                open();
-            } else {
-                loop.schedule(site.timing().timeout(), () -> askToBeExcused(until));
-            }
-        });
     }
 
     /** Pauses longer for each halt that follows closely on another. */
@@ -335,13 +307,14 @@ final class LocalReplica<A> implements Replica<A> {
             plan = new Plan.Force();
             jobs.halt(new Halt(Remedy.RESTART, "an operator has given an order"));
         } else {
+            repair.tend(running, jobs, now);
             running.tick();
         }
     }
 
     /** Keeps the witness young, and looks for what an operator may have left or taken away. */
     private void doChores(long now) {
-        record Found(boolean order, Optional<Path> setAside) {}
+        record Found(Optional<ForceOrder> order, Optional<Path> setAside) {}
         choresRunning = true;
         choresAt = now + CHORE_NANOS;
         long wallMicros = clock.wallMicros();
@@ -349,14 +322,15 @@ final class LocalReplica<A> implements Replica<A> {
         loop.offload(Loop.Workers.URGENT, () -> {
             if (!closed) site.witness().refresh(wallMicros);
             ReplicaDirectory directory = site.directory();
-            return new Found(running != null && directory.takeOrder(),
+            return new Found(running == null ? Optional.empty() : directory.takeOrder(),
                     directory.setAsideWithLoss());
         }).whenComplete((found, _) -> {
             choresRunning = false;
             if (found == null) return;
             board.noteSetAside(found.setAside.orElse(null));
             long then = clock.advance();
-            if (found.order && running == run) order.order(clock.wallMicros() - lookedAtMicros, then);
+            if (running == run)
+                found.order.ifPresent(given -> order.order(given, clock.wallMicros() - lookedAtMicros, then));
             lookedAtMicros = wallMicros;
         });
     }

@@ -113,7 +113,9 @@ public final class NodeConsensus implements Consensus {
         Request request = Wire.request(in);
         LocalReplica<?> replica = replicas.get(group);
         if (replica == null) {
-            responder.refuse("this node has no replica of group " + group);
+            if (request instanceof Request.Claim) responder.reply(Wire.ANSWERS.encode(Request.Answer.HAS_NOTHING));
+            else
+                responder.refuse("this node has no replica of group " + group);
             return;
         }
         replica.site.loop().enter(() -> replica.answer(from, request).whenComplete((answer, failure) -> {

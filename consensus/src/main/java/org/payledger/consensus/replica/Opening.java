@@ -22,8 +22,8 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
     sealed interface Plan {
         record AsTheyAre() implements Plan {}
 
-        /** Reads the whole checkpoint, since the state machine failed on it or after it. */
-        record Verify() implements Plan {}
+        /** The state machine has failed, and nobody could replace the files. */
+        record Retry() implements Plan {}
 
         record Force() implements Plan {}
 
@@ -59,16 +59,17 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         try {
             boolean sure = files.consult(site, generation, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();
-            if (plan instanceof Plan.Verify) directory.checkpoints().verify(checkpoint, checkpoint.files());
+
             if (plan instanceof Plan.Force) {
                 LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
                         site.group(), files.last());
-                files.forceQuorum(nonce);
+                // Of two quorums that were forced apart, the later has probably served since the other was given up.
+                files.forceQuorum(nowMicros << 10 | (nonce & 1023));
                 site.witness().erase();
                 sure = false;
             }
-            restore(machine, checkpoint, plan instanceof Plan.Verify);
-            if (directory.takeOrder()) {
+            restore(machine, checkpoint, plan instanceof Plan.Retry);
+            if (directory.dropOrder()) {
                 // Its peers may have gone on since then, and be down now.
                 LOG.error("Group {} declines to force a quorum: the order was given before it started", site.group());
             }
@@ -88,6 +89,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         } catch (IOException | RuntimeException e) {
             // A file that rotted before the checkpoint was taken matches the manifest. Trying again would never end.
             if (again && e instanceof DamagedStore) throw new Damaged(files, String.valueOf(e.getMessage()));
+            if (again) site.directory().checkpoints().verify(checkpoint, checkpoint.files());
             throw Halt.ofStateMachine(e);
         }
         // A group's first state has no index, and earlier releases gave the state that of its last entry of data.

@@ -1,6 +1,7 @@
 package org.payledger.consensus.replica;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.checkpoint.Checkpoints;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Entry;
@@ -20,12 +22,16 @@ import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Membership;
 import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Change;
+import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.storage.files.Disk;
 
 /** The directory of one replica. The replica exists exactly when its log does, so the log is made last. It blocks. */
 public final class ReplicaDirectory {
     private static final String WITH_LOSS = "-lost-";
+    private static final long FIRST_AFTER_STATE = 3;
+    private static final Codec<ForceOrder> ORDERS = Codec.of(ForceOrder.class);
 
     private final int group;
     private final Path root;
@@ -46,7 +52,7 @@ public final class ReplicaDirectory {
         Membership founders = Membership.of(nodes);
         Disk.deleteTree(root);
         // The log starts after the checkpoint, so a later member cannot catch up without copying it.
-        long first = state == null ? 1 : 3;
+        long first = state == null ? 1 : FIRST_AFTER_STATE;
         if (state != null) {
             Path draft = checkpoints().beginDraft(logId);
             try (Stream<Path> paths = Files.walk(state)) {
@@ -63,17 +69,37 @@ public final class ReplicaDirectory {
     }
 
     /** Leaves the operator's order where the replica looks for it. */
-    public void giveOrder() throws IOException {
+    public void giveOrder(ForceOrder given) throws IOException {
         if (!hasLog()) throw new NoSuchFileException(log().toString(), null, "no replica of group " + group + " here");
-        Disk.replace(order(), new byte[0]);
+        Disk.replace(order(), ORDERS.encode(given));
     }
 
-    /** Says whether there is an order, and removes it, so that it is looked at only once. */
-    boolean takeOrder() throws IOException {
-        if (!Files.exists(order())) return false;
+    /** Removes the order, so that it is looked at only once. One that comes back after a power loss is void anyway. */
+    Optional<ForceOrder> takeOrder() throws IOException {
+        if (!Files.exists(order())) return Optional.empty();
+        byte[] bytes = Files.readAllBytes(order());
         Files.delete(order());
-        Disk.sync(root);
-        return true;
+        return Optional.of(ORDERS.decode(bytes));
+    }
+
+    /** Removes an order unread, and says whether there was one. */
+    boolean dropOrder() throws IOException {
+        return Files.deleteIfExists(order());
+    }
+
+    /** Records that the files hold a wrong state although their checksums are right, so that no restart trusts them. */
+    void condemn(String reason) throws IOException {
+        Disk.replace(verdict(), reason.getBytes(StandardCharsets.UTF_8));
+    }
+
+    void checkNotCondemned() throws IOException {
+        if (Files.notExists(verdict())) return;
+        throw new Damaged(root, new String(Files.readAllBytes(verdict()), StandardCharsets.UTF_8));
+    }
+
+    /** Whether a log that ends here holds only what {@link #found} wrote. */
+    static boolean isFounding(Position last) {
+        return last.term() <= 1 && last.index() <= FIRST_AFTER_STATE && last.hash() == 0;
     }
 
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
@@ -87,6 +113,7 @@ public final class ReplicaDirectory {
             Disk.sync(leftovers());
             Disk.sync(root);
         }
+        Files.deleteIfExists(verdict());
         Log.create(log(), new Change.Start(logId, node, new HardState(lineage, 0, HardState.NO_BALLOT, true), 1),
                 List.of());
     }
@@ -156,5 +183,9 @@ public final class ReplicaDirectory {
 
     private Path order() {
         return root.resolve("force-quorum");
+    }
+
+    private Path verdict() {
+        return root.resolve("condemned");
     }
 }

@@ -29,7 +29,7 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
      */
     static ReplicaFiles open(Site site) throws IOException {
         ReplicaDirectory directory = site.directory();
-        if (!directory.hasLog()) throw new Halt(Halt.Remedy.REBUILD, "its disk is empty");
+        if (!directory.hasLog()) throw new Halt(Halt.Remedy.FILL, "its disk is empty");
         directory.syncNames();
         var earlier = new EarlierFiles();
         Log log = Log.open(directory.log(), Math.clamp(site.options().checkpointLogBytes() / 8, 16 << 10, 16 << 20),
@@ -39,6 +39,7 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
                 throw new Halt(Halt.Remedy.STOP, directory.log() + " holds the data of node " + log.node()
                         + ", and this is node " + site.self() + ". Give each node its own data directory back");
             }
+            directory.checkNotCondemned();
             var files = new ReplicaFiles(log, directory.checkpoints().latest(earlier::manifest));
             if (log.firstIndex() > files.checkpoint.index() + 1) {
                 throw new Damaged(directory.log(),

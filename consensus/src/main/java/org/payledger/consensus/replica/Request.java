@@ -9,12 +9,14 @@ sealed interface Request {
     /** The answer to a claim, or to a request to be excused. */
     enum Answer {
         AGREED,
-        /** The peer is still opening its files. */
+        /** The peer is still opening or checking its files. */
         NOT_YET,
         HAS_LEADER,
         HAS_MORE,
         HAS_ORDER,
-        /** The leader needs the asker, or the peer does not lead. */
+        /** The peer agrees to a claim, and has no log of its own. */
+        HAS_NOTHING,
+        /** The leader needs the asker or has damaged files itself, or the peer does not lead. */
         NOT_EXCUSED
     }
 
@@ -22,9 +24,13 @@ sealed interface Request {
     @Tag(1)
     record Claim(Lineage lineage, Position last) implements Request {}
 
-    /** Asks a leader whether the group can do without the sender's files. */
+    /**
+     * Asks a leader whether the group can do without the sender's files, and replace them.
+     *
+     * @param running whether the sender still runs. It then asks only whether to stop, and asks again afterwards
+     */
     @Tag(2)
-    record Excuse() implements Request {}
+    record Excuse(boolean running) implements Request {}
 
     /** Asks for the peer's lineage. */
     @Tag(3)

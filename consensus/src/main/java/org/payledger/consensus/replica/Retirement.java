@@ -55,13 +55,14 @@ final class Retirement {
         site.directory().delete();
     }
 
-    /** Returns null if the files are missing or damaged, and throws if they are another node's. */
+    /** Returns null if there are no files, and throws if they are another node's. */
     private static @Nullable Held inspect(Site site) throws IOException {
         if (!site.directory().hasLog()) return null;
         try (ReplicaFiles files = ReplicaFiles.open(site)) {
             return new Held(files.log().state().lineage(), files.commit());
         } catch (Damaged _) {
-            return null;
+            // Any forced quorum may have overruled them.
+            return new Held(Lineage.FIRST, 0);
         } catch (Halt foreign) {
             throw new IOException(foreign.reason(), foreign);
         }

@@ -1,23 +1,17 @@
 package org.payledger.consensus.replica;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
-import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.core.Ready;
 import org.payledger.consensus.core.Trust;
-import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
-import org.payledger.consensus.migration.EarlierFiles;
 import org.payledger.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +28,7 @@ final class Run<A> {
     final Raft raft;
     final Lineage lineage;
     final Checkpointer checkpointer;
+    final SelfCheck selfCheck;
 
     private final Site site;
     private final Loop loop;
@@ -55,7 +50,7 @@ final class Run<A> {
     private boolean caughtUp;
 
     Run(Site site, Jobs jobs, ReplicaClock clock, ReplicaFiles files, boolean sure, StateMachine<A> machine,
-            Consumer<ReplicaStatus> publish) {
+            Damage damage, Consumer<ReplicaStatus> publish) {
         this.site = site;
         this.jobs = jobs;
         this.clock = clock;
@@ -70,7 +65,8 @@ final class Run<A> {
         writer = new LogWriter(site, jobs, raft, disk);
         applier = new Applier<>(loop, jobs, log, disk, machine, this::deferWork);
         reads = new Reads(loop);
-        checkpointer = new Checkpointer(site, jobs, log, files, applier, machine);
+        checkpointer = new Checkpointer(site, jobs, log, files, applier, machine, damage);
+        selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);
         copy = new CheckpointCopy(site, jobs, raft, checkpointer);
         status = new RunStatus(site.self(), raft, lineage.forcedQuorums());
     }
@@ -135,24 +131,6 @@ final class Run<A> {
         }
         reads.addLocal(task, refused);
         deferWork();
-    }
-
-    /** See {@link Replica#checkFiles}. The run does not wait for this work, which opens its own files. */
-    CompletableFuture<Optional<String>> checkFiles() {
-        Manifest checkpoint = checkpointer.latest();
-        return loop.offload(Loop.Workers.BACKGROUND, Jobs.callable(() -> {
-            disk.check();
-            site.directory().checkpoints().check(checkpoint, new EarlierFiles()::manifest);
-        })).handle((_, failure) -> {
-            if (jobs.hasEnded()) return Jobs.<Optional<String>>refusal("the replica stopped meanwhile");
-            if (failure == null) return CompletableFuture.completedFuture(Optional.<String>empty());
-            // The files may only have been deleted, to make way for a later checkpoint.
-            if (!checkpoint.equals(checkpointer.latest())) return checkFiles();
-            if (!(failure instanceof Damaged)) return CompletableFuture.<Optional<String>>failedFuture(failure);
-            Halt halt = Halt.of(failure);
-            if (raft.log().members().voters().size() > 1) jobs.halt(new Halt(Halt.Remedy.DOUBT, halt.reason()));
-            return CompletableFuture.completedFuture(Optional.of(halt.reason()));
-        }).thenCompose(outcome -> outcome);
     }
 
     /** Answers everyone who waits. The run has ended. */

@@ -12,6 +12,7 @@ import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Timing;
 import org.payledger.consensus.log.Witness;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.net.Lane;
 import org.payledger.net.Network;
 import org.payledger.net.Service;
@@ -49,5 +50,10 @@ record Site(int group, ConsensusOptions options, Network network, Loop loop, int
         boolean bulk = request instanceof Request.OfCheckpoint;
         return network.call(node, Service.RECOVERY, bulk ? Lane.BULK : Lane.CONTROL, Wire.encode(group, request),
                 bulk ? 10_000 : 5 * options.electionTimeout().toMillis()).whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    /** The same, for a request whose answer is a word. */
+    CompletableFuture<Request.Answer> askFor(int node, Request request) {
+        return ask(node, request).thenApply(answer -> Wire.ANSWERS.read(new Decoder(answer)));
     }
 }

@@ -3,6 +3,8 @@ package org.payledger.consensus.replica;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.StateMachine;
@@ -15,11 +17,15 @@ final class StatusBoard {
 
     private final int group;
     private final StateMachine<?> machine;
+    private final Damage damage;
+    private final ForcedQuorum order;
     private volatile ReplicaStatus status = new ReplicaStatus(ReplicaStatus.Phase.CATCHING_UP, ReplicaStatus.NO_LEADER,
             List.of(), 0, 0, null);
     private @Nullable String loss;
 
-    StatusBoard(int group, StateMachine<?> machine) {
+    StatusBoard(int group, StateMachine<?> machine, Damage damage, ForcedQuorum order) {
+        this.damage = damage;
+        this.order = order;
         this.group = group;
         this.machine = machine;
     }
@@ -44,10 +50,7 @@ final class StatusBoard {
 
     void show(ReplicaStatus shown) {
         ReplicaStatus before = status;
-        ReplicaStatus next = shown.problem() != null || loss == null
-                ? shown
-                : new ReplicaStatus(shown.phase(), shown.leader(), shown.members(), shown.appliedIndex(),
-                        shown.forcedQuorums(), loss);
+        ReplicaStatus next = loss == null && !damage.isKnown() && order.refusal() == null ? shown : withNotes(shown);
         status = next;
         if (next.phase() == ReplicaStatus.Phase.REJOINING && !Objects.equals(next.problem(), before.problem())) {
             LOG.info("The replica of group {} is not serving: {}", group, next.problem());
@@ -60,5 +63,13 @@ final class StatusBoard {
             LOG.info("This node leads group {} on nodes {}", group, next.members());
         }
         machine.changed(next);
+    }
+
+    private ReplicaStatus withNotes(ReplicaStatus shown) {
+        boolean runs = shown.phase() != ReplicaStatus.Phase.HALTED;
+        String problems = Stream.of(shown.problem(), order.refusal(), runs ? damage.problem() : null, loss)
+                .filter(Objects::nonNull).collect(Collectors.joining("; "));
+        return new ReplicaStatus(shown.phase(), shown.leader(), shown.members(), shown.appliedIndex(),
+                shown.forcedQuorums(), problems);
     }
 }

@@ -150,18 +150,108 @@ class ForcedQuorumTest {
     }
 
     @Test
-    void ofTwoQuorumsThatWereForcedApartOneGivesWayWhenTheyMeet() throws IOException {
+    void survivorsThatCannotReachEachOtherDoNotObeyUntilOneIsStopped() {
         Group group = Group.started(5);
         group.kill(2, 3, 4);
         group.simulation.network().cut(0, 1);
         group.runFor(2_000);
         group.order(0);
         group.order(1);
+        group.assertNoLeader();
+        group.awaitProblem(0, "the nodes [1] do not answer");
+
+        group.kill(0);
+        group.order(1);
+        assertThat(group.leader()).isOne();
+    }
+
+    @Test
+    void aReplicaThatIsCutOffDoesNotOverruleAMajorityThatServes() {
+        Group group = Group.started(3);
+        group.simulation.network().cut(0, 1);
+        group.simulation.network().cut(0, 2);
+        group.runFor(2_000);
+        group.order(0);
+        group.runFor(20_000);
+        assertThat(group.status(0).forcedQuorums()).isZero();
+    }
+
+    @Test
+    void nodesThatReturnOnceTheOrderIsObeyedFormNoMajorityOfTheirOwn() {
+        Group group = Group.started(3);
+        group.await(group.replica(group.leader()).transferLeadership(1));
+        group.awaitAgreement();
+        group.kill(1, 2);
+        group.order(0);
+        group.await("the order", () -> group.status(0).forcedQuorums() == 1);
+        group.simulation.network().cut(0, 1);
+        group.simulation.network().cut(0, 2);
+        group.startAll();
+        group.runFor(10_000);
+        assertThat(group.leaders()).containsExactly(0);
+    }
+
+    @Test
+    void aReplicaThatWasEmptiedDoesNotObey() {
+        Group group = Group.started(3);
+        int emptied = group.followers().getFirst();
+        group.kill(emptied);
+        group.machine(emptied).disk().erase();
+        group.lost = letter -> letter.from() == emptied;
+        group.start(emptied);
+        group.await("an empty log", () -> group.raft(emptied) != null);
+        group.hint.stream().filter(node -> node != emptied).forEach(group::losePower);
+        group.runFor(2_000);
+        group.order(emptied);
+        group.assertNoLeader();
+        group.awaitProblem(emptied, "holds nothing");
+    }
+
+    /** A directory that was copied afresh from the first set-up looks like one that has never started. */
+    @Test
+    void aReplicaAsItWasFoundedObeysOnlyIfAMajorityOfTheFoundersIsLikeIt() {
+        Group group = new Group(1, 3);
+        group.start(0);
+        group.runFor(1_000);
+        group.order(0);
+        group.assertNoLeader();
+
+        group.start(1);
+        group.order(0);
+        assertThat(group.leader()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void ofTwoQuorumsThatWereForcedOnAFalseWordTheEarlierGivesWayWhenTheyMeet(int earlier) throws IOException {
+        Group group = Group.started(5);
+        group.kill(2, 3, 4);
+        group.simulation.network().cut(0, 1);
+        group.runFor(2_000);
+        group.order(earlier, List.of(1 - earlier, 2, 3, 4));
+        group.runFor(2_000);
+        group.order(1 - earlier, List.of(earlier, 2, 3, 4));
         group.await("both", () -> group.leaders().size() == 2);
         group.simulation.network().heal();
         group.replica(0).addMember(1);
         group.runFor(10_000);
-        assertThat(group.leaders()).hasSize(1);
-        assertThat(group.directory(1 - group.leader()).setAsideWithLoss()).isPresent();
+        assertThat(group.leaders()).containsExactly(1 - earlier);
+        assertThat(group.directory(earlier).setAsideWithLoss()).isPresent();
+        group.awaitProblem(earlier, "overruled entries that had been committed");
+    }
+
+    @Test
+    void aDamagedReplicaThatIsOverruledIsSetAsideToo() throws IOException {
+        Group group = Group.started(3);
+        group.runFor(1_000);
+        group.losePower(1, 2);
+        group.hurt.add(1);
+        Group.flipBit(Disk.list(group.directory(1).log()).getFirst(), 40);
+        group.runFor(2_000);
+        group.order(0);
+        group.write(1);
+        group.start(1);
+        group.await(group.replica(0).addMember(1));
+        assertThat(Disk.list(group.data(1).resolve("set-aside"))).hasSize(1);
     }
 }

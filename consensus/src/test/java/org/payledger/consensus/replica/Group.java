@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
@@ -153,8 +154,13 @@ final class Group {
         IntStream.of(victims).forEach(node -> machine(node).losePower());
     }
 
+    /** Gives the order as an operator does who knows which nodes are down. */
     void order(int node) {
-        io(() -> Consensus.forceQuorum(data(node), NUMBER));
+        order(node, IntStream.range(0, 10).filter(other -> !running().contains(other)).boxed().toList());
+    }
+
+    void order(int node, List<Integer> gone) {
+        io(() -> Consensus.forceQuorum(data(node), NUMBER, new ForceOrder(gone, false)));
     }
 
     Node node(int node) {

@@ -73,7 +73,7 @@ class HaltTest {
     @Test
     void aStateMachineThatFailsIsRebuiltOnlyIfTheOthersCanDoWithoutIt() {
         int sick = group.followers().getFirst();
-        group.replica(sick).halt("planted");
+        group.replica(sick).reportDamage("planted");
         group.await("a rebuild", () -> String.valueOf(group.status(sick).problem()).contains("catching up"));
         group.awaitAgreement();
         group.running().forEach(node -> group.node(node).diary().failure = new IllegalStateException("planted"));
@@ -192,24 +192,82 @@ class HaltTest {
     }
 
     @Test
-    void aDamagedReplicaKeepsItsFilesWhileThePeersCopiesAreDamagedToo() throws IOException {
+    void noReplicaDiscardsItsFilesWhileThePeersCopiesAreDamagedToo() throws IOException {
+        Group small = withCheckpoints();
+        int first = small.followers().getFirst();
+        for (int node : small.hint)
+            flipABitOfTheCheckpoint(small, node);
+        small.node(first).diary().failure = new IllegalStateException("planted");
+        small.write(1);
+        small.runFor(20_000);
+        small.write(1);
+        for (int node : small.hint)
+            assertThat(Files.exists(small.directory(node).leftovers())).isFalse();
+        assertThat(small.running().stream().map(node -> small.status(node).problem()))
+                .anyMatch(problem -> problem != null && problem.contains("fails its checksum"));
+    }
+
+    @Test
+    void aReplicaThatCannotOpenItsFilesKeepsThemWhileNoLeaderHasSoundOnes() throws IOException {
+        Group small = withCheckpoints();
+        int first = small.followers().getFirst();
+        small.kill(first);
+        for (int node : small.hint)
+            flipABitOfTheCheckpoint(small, node);
+        small.start(first);
+        small.runFor(20_000);
+        small.write(1);
+        assertThat(Files.exists(small.directory(first).leftovers())).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneSoundReplicaRebuildsTheOtherTwo(int sound) throws IOException {
+        Group small = withCheckpoints();
+        for (int node : small.hint) {
+            if (node == sound) continue;
+            flipABitOfTheCheckpoint(small, node);
+            small.replica(node).reportDamage("planted");
+        }
+        small.await("both rebuilds", () -> small.hint.stream().allMatch(node -> node == sound
+                || (small.node(node).diary().restores > 1 && small.status(node).caughtUp()
+                        && small.status(node).problem() == null)));
+        small.write(1);
+        small.awaitAgreement();
+        for (int node : small.hint)
+            assertThat(check(small, node)).isEmpty();
+    }
+
+    @Test
+    void aReplicaWhoseStateIsWrongStaysStoppedAfterARestart() {
+        int wrong = group.followers().getFirst();
+        group.hurt.add(wrong);
+        group.kill(group.followers().getLast());
+        group.replica(wrong).rebuild("planted");
+        group.runFor(2_000);
+        group.kill(wrong);
+        group.start(wrong);
+        group.assertNoLeader();
+        group.startAll();
+        group.write(1);
+        group.awaitAgreement();
+    }
+
+    private static Group withCheckpoints() {
         Group small = new Group(1, 3);
         small.checkpointLogBytes = 32 << 10;
+        small.hurt.addAll(small.hint);
         small.startAll();
         small.write(60);
-        small.runFor(500);
-        int first = small.followers().getFirst();
-        int sender = small.leader();
-        small.hurt.addAll(small.hint);
-        for (int node : small.hint) {
-            Checkpoints checkpoints = small.directory(node).checkpoints();
-            Group.flipBit(checkpoints.filesOf(checkpoints.latest(_ -> Manifest.NONE)).resolve("lines-1000000"), 3);
-        }
-        small.replica(first).halt("planted");
-        small.awaitProblem(sender, "fails its checksum");
-        small.runFor(20_000);
-        assertThat(Disk.list(small.directory(first).leftovers())).map(kept -> kept.getFileName().toString())
-                .anyMatch(name -> name.startsWith("log-")).anyMatch(name -> name.startsWith("checkpoints-"));
+        small.runFor(2_000);
+        return small;
+    }
+
+    private static void flipABitOfTheCheckpoint(Group group, int node) throws IOException {
+        Checkpoints checkpoints = group.directory(node).checkpoints();
+        Group.flipBit(checkpoints.filesOf(checkpoints.latest(_ -> Manifest.NONE)).resolve("lines-1000000"), 3);
+        // This state machine writes every file anew, so another checkpoint would mend it.
+        group.node(node).diary().gate = new CompletableFuture<>();
     }
 
     @Test

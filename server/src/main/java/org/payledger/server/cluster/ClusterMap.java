@@ -101,7 +101,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /** Whether a shard's founders have been named, and it has not yet been seen to run on all of them. */
-    boolean isFounding(int shard) {
+    public boolean isFounding(int shard) {
         Placement placement = placements.get(shard);
         return placement.members().size() < replicas && placement.holders().size() == replicas
                 && SlotMove.counts(slots, placements.size())[shard] == 0
@@ -228,10 +228,14 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
      * such maps, which must not pass for this one or for a later one.
      */
     ClusterMap after(int forcedQuorums) {
-        long least = forcedQuorums * VERSIONS_PER_FORCED_QUORUM;
+        long least = leastVersionAfter(forcedQuorums);
         return version >= least
                 ? this
                 : new ClusterMap(format, cluster, least, replicas, rules, genesis, slots, moving, members, placements);
+    }
+
+    static long leastVersionAfter(int forcedQuorums) {
+        return forcedQuorums * VERSIONS_PER_FORCED_QUORUM;
     }
 
     private ClusterMap with(Member member) {

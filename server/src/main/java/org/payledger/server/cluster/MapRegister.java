@@ -66,14 +66,16 @@ public final class MapRegister {
                 .thenCompose(_ -> change(change, Math.min(2 * backOffMillis, MAX_BACK_OFF_MILLIS)));
     }
 
-    private static Proposal propose(ClusterMap old, UnaryOperator<ClusterMap> change) {
+    private Proposal propose(ClusterMap old, UnaryOperator<ClusterMap> change) {
         ClusterMap changed = change.apply(old);
-        return new Proposal(old, changed.equals(old) ? null : ClusterMap.CODEC.encode(changed.published()));
+        return new Proposal(old,
+                changed.equals(old) && !maps.isRegisterOverruled()
+                        ? null
+                        : ClusterMap.CODEC.encode(changed.published()));
     }
 
     /** The register is unset until the first change, and may be behind after an operator has forced a quorum. */
     private ClusterMap adopt(Register register) {
-        if (register.version() != 0) maps.offer(ClusterMap.CODEC.decode(register.value()));
-        return maps.current();
+        return maps.registered(register.version() == 0 ? null : ClusterMap.CODEC.decode(register.value()));
     }
 }

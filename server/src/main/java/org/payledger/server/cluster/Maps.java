@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.ClusterVersions;
@@ -26,6 +29,8 @@ public final class Maps {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<String> unsupported = new CompletableFuture<>();
     private final AtomicInteger clusterVersion;
+    private final AtomicLong registeredVersion = new AtomicLong();
+    private volatile IntSupplier forcedQuorums = () -> 0;
 
     public Maps(ClusterMap first) {
         current = new AtomicReference<>(first);
@@ -85,8 +90,33 @@ public final class Maps {
         listeners.add(listener);
     }
 
+    /**
+     * Names the count of shard 0's forced quorums while this node is its only voter, and otherwise 0. From the moment of
+     * the force, this node's map then outranks any that the lost nodes may bring back.
+     */
+    public void overruleAfter(IntSupplier forced) {
+        forcedQuorums = forced;
+    }
+
+    /** Whether the register still holds a map from before this node's forced quorum, by which no other node may act. */
+    public boolean isRegisterOverruled() {
+        return registeredVersion.get() < ClusterMap.leastVersionAfter(forcedQuorums.getAsInt());
+    }
+
+    /** Takes what the register holds, which is null until the first change, and returns the map to go by. */
+    ClusterMap registered(@Nullable ClusterMap map) {
+        if (map != null) registeredVersion.accumulateAndGet(map.version(), Math::max);
+        offer(map == null ? current() : map);
+        return current();
+    }
+
     /** Adopts a map if it is later than the current one. */
     void offer(ClusterMap map) {
+        adopt(current().after(forcedQuorums.getAsInt()));
+        adopt(map);
+    }
+
+    private void adopt(ClusterMap map) {
         for (var old = current(); map.cluster().equals(old.cluster())
                 && map.version() > old.version(); old = current()) {
             clusterVersion.accumulateAndGet(map.clusterVersion(), Math::max);

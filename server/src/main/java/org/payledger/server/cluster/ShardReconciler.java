@@ -56,10 +56,8 @@ final class ShardReconciler {
             return DONE;
         }
         if (!trusted && !fitVoters().isEmpty()) return resign();
-        int forced = shard == 0 ? replica.status().forcedQuorums() : 0;
-        ClusterMap known = node.map();
-        if (known.after(forced).version() > known.version()) return node.register().change(map -> map.after(forced));
-        Optional<Step> likely = next(known);
+        if (shard == 0 && node.maps().isRegisterOverruled()) return node.register().latest();
+        Optional<Step> likely = next(node.map());
         return reportSilentNode().thenCompose(_ -> watchHeir(likely)).thenCompose(_ -> {
             if (isGoalNew() || likely.isEmpty()) return DONE;
             return likely.get() instanceof Step.HandOver(int heir) ? handOver(heir) : stepByLatestMap();

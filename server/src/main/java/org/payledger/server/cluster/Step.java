@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * One thing that a shard's leader does to bring the shard to its goal. A voter is added before a live one is removed,
+ * One thing that a shard's leader does to bring the shard to its goal. A voter is added before one is removed,
  * and both go through the shard's own log, so a leader that is cut off can change nothing and no step lowers the number
  * of live copies below the goal's.
  */
@@ -37,6 +37,12 @@ sealed interface Step {
             List<Integer> members = Stream.concat(now.members().stream(), Stream.of(self)).toList();
             return Optional.of(new Publish(new Placement(members, joining, goal)));
         }
+        Optional<Integer> surplus = voters.stream().filter(node -> node != self && !goal.contains(node))
+                .min(Comparator.comparing(answering::test));
+        // Beside a lost voter the newcomer is needed for every majority, so that must not last.
+        if (voters.size() > goal.size() && surplus.filter(node -> !answering.test(node)).isPresent()) {
+            return surplus.map(Remove::new);
+        }
         if (joining != null) {
             // A forced quorum has dropped it. The newcomer may be down, or may be a founder that waits for this one.
             Optional<Integer> dropped = now.members().stream()
@@ -57,24 +63,15 @@ sealed interface Step {
                 .toList();
         if (!kept.equals(now.members())) return publish(kept, goal);
 
-        Optional<Integer> surplus = voters.stream().filter(node -> node != self && !goal.contains(node))
-                .min(Comparator.comparing(answering::test));
         boolean restAreFit = voters.stream().filter(goal::contains)
                 .allMatch(node -> node == self || fitToLead.test(node));
-        if (voters.size() > goal.size() && surplus.isPresent()) {
-            int leaving = surplus.get();
-            // A node that answers is not let go while one that stays is behind or down.
-            if (!answering.test(leaving) || restAreFit) return Optional.of(new Remove(leaving));
-        }
+        // A node that answers is not let go while one that stays is behind or down.
+        if (voters.size() > goal.size() && surplus.isPresent() && restAreFit) return surplus.map(Remove::new);
         for (int node : goal) {
             if (voters.contains(node) || !answering.test(node)) continue;
             if (now.members().contains(node)) return Optional.of(new Add(node));
             if (!mayCopy(map, node)) continue;
-            // Beside a lost voter a fourth would be needed for every majority, and could not be removed if it failed.
-            Optional<Integer> lost = surplus.filter(other -> voters.size() == goal.size() && restAreFit
-                    && !answering.test(other) && map.member(other).state() != Member.State.ACTIVE);
-            return Optional
-                    .of(lost.<Step>map(Remove::new).orElse(new Publish(new Placement(now.members(), node, goal))));
+            return Optional.of(new Publish(new Placement(now.members(), node, goal)));
         }
         Stream<Integer> heirs = goal.contains(self)
                 ? goal.stream().limit(1)

@@ -76,7 +76,9 @@ public final class Node {
                 environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 maps::clusterVersion, loops, network,
                 environment.registry());
-        routing = new Routing(network, loops, hosts::get, environment.chart());
+        maps.overruleAfter(() -> forcedQuorumsAsSoleVoter(network.self()));
+        routing = new Routing(network, loops, hosts::get,
+                shard -> shard == 0 && maps.isRegisterOverruled() ? null : hosts.get(shard), environment.chart());
         background = new BackgroundGateway(gatewayOn(loop), loop);
         routing.serveSweeps(background);
         cluster = new ClusterContext(network.self(), loop, maps, new MapRegister(background, loop, maps),
@@ -163,6 +165,14 @@ public final class Node {
 
     private CompletableFuture<Void> onLoop(Supplier<CompletableFuture<Void>> step) {
         return Chore.DONE.thenComposeAsync(_ -> step.get(), loop);
+    }
+
+    private int forcedQuorumsAsSoleVoter(int self) {
+        ShardHost first = hosts.get(0);
+        ReplicaStatus status = first == null ? null : first.replica().status();
+        return status != null && status.forcedQuorums() > 0 && status.members().equals(List.of(self))
+                ? status.forcedQuorums()
+                : 0;
     }
 
     private int switchedOn() {

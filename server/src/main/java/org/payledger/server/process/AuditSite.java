@@ -97,10 +97,7 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
     @Override
     public void halt(int shard, DamagedStore cause) {
         ShardHost host = hosts.get(shard);
-        if (host == null) return;
-        host.locally((_, _) -> {
-            throw cause;
-        });
+        if (host != null) host.replica().reportDamage(String.valueOf(cause.getMessage()));
     }
 
     @Override

@@ -20,8 +20,10 @@ final class NetworkReplicas implements Replicas {
 
     private final Network network;
     private final Replicas local;
+    private final Replicas served;
 
-    NetworkReplicas(Network network, Replicas local) {
+    NetworkReplicas(Network network, Replicas local, Replicas served) {
+        this.served = served;
         this.network = network;
         this.local = local;
         network.serve(Service.SHARD, (_, request, responder) -> answer(ShardRequest.CODEC.decode(request), responder));
@@ -55,7 +57,7 @@ final class NetworkReplicas implements Replicas {
     private void answer(ShardRequest request, Network.Responder responder) {
         int self = network.self();
         switch (request) {
-            case Submit submit -> local.submit(self, submit, new Caller() {
+            case Submit submit -> served.submit(self, submit, new Caller() {
                 @Override
                 public void reply(byte[] frame) {
                     responder.reply(ByteBuffer.allocate(1 + frame.length).put(SUCCESS).put(frame).array());
@@ -66,7 +68,7 @@ final class NetworkReplicas implements Replicas {
                     responder.reply(new byte[]{(byte) why.ordinal()});
                 }
             });
-            case WhenLeading(int shard) -> local.whenLeading(self, shard).thenAccept(
+            case WhenLeading(int shard) -> served.whenLeading(self, shard).thenAccept(
                     leading -> responder.reply(new byte[]{leading ? SUCCESS : (byte) Refusal.NOT_LEADER.ordinal()}));
         }
     }

@@ -26,14 +26,17 @@ public final class Routing {
     private final Chart chart;
     private final LeaderCache leaders;
 
-    public Routing(Network network, Loops loops, IntFunction<@Nullable ShardHost> hosts, Chart chart) {
-        this(network, new LocalReplicas(loops, hosts), chart);
+    /** @param served the replicas that other nodes may reach */
+    public Routing(Network network, Loops loops, IntFunction<@Nullable ShardHost> hosts,
+            IntFunction<@Nullable ShardHost> served, Chart chart) {
+        this(network, new LocalReplicas(loops, hosts), new LocalReplicas(loops, served), chart);
     }
 
-    Routing(Network network, Replicas local, Chart chart) {
+    Routing(Network network, Replicas local, Replicas served, Chart chart) {
         this.network = network;
         this.chart = chart;
-        leaders = new LeaderCache(new NetworkReplicas(network, local), chart::holdersOf, chart::preferredLeaderOf);
+        leaders = new LeaderCache(new NetworkReplicas(network, local, served), chart::holdersOf,
+                chart::preferredLeaderOf);
     }
 
     /** Makes a port for a gateway that runs on a loop. */

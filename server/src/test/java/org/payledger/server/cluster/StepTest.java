@@ -51,16 +51,19 @@ class StepTest {
     }
 
     @Test
-    void removesALostVoterBeforeItsSuccessorJoins() {
+    void removesALostVoterOnlyOnceItsSuccessorVotes() {
         List<Integer> voters = List.of(0, 1, 2);
-        var placement = new Placement(voters, null, List.of(0, 1, 3));
-        var copy = new Step.Publish(new Placement(voters, 3, placement.goal()));
-        ClusterMap map = SIX.dead(2).with(0, placement);
-        assertThat(Step.next(map, 0, 0, voters, node -> node != 2, node -> node != 2)).contains(new Step.Remove(2));
-        assertThat(Step.next(map, 0, 0, voters, _ -> true, _ -> true)).contains(copy);
-        assertThat(Step.next(map, 0, 0, voters, node -> node != 2, node -> node == 0)).contains(copy);
-        assertThat(Step.next(SIX.with(0, placement), 0, 0, voters, node -> node != 2, node -> node != 2))
-                .contains(copy);
+        List<Integer> goal = List.of(0, 1, 3);
+        List<Integer> four = List.of(0, 1, 2, 3);
+        for (ClusterMap map : List.of(SIX.dead(2), SIX.draining(2))) {
+            assertThat(Step.next(map.with(0, new Placement(voters, null, goal)), 0, 0, voters, node -> node != 2,
+                    node -> node != 2))
+                    .contains(new Step.Publish(new Placement(voters, 3, goal)));
+            // Four voters with one lost need all the others, so it goes before anything else is done.
+            assertThat(Step.next(map.with(0, new Placement(voters, 3, goal)), 0, 0, four, node -> node != 2,
+                    node -> node != 2))
+                    .contains(new Step.Remove(2));
+        }
     }
 
     @Test

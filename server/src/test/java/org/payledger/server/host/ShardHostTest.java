@@ -169,7 +169,7 @@ class ShardHostTest {
         }
 
         @Override
-        public void halt(String reason) {
+        public void reportDamage(String reason) {
             throw new AssertionError(reason);
         }
 

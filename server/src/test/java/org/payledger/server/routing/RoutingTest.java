@@ -60,7 +60,8 @@ final class RoutingTest {
             process.routeBy(layout::grid);
             processes.add(process);
             Loop loop = process.loops().first();
-            ports.add(new Routing(process.network(), new Echo(loop), chart).portOn(loop));
+            var echo = new Echo(loop);
+            ports.add(new Routing(process.network(), echo, echo, chart).portOn(loop));
             byte[] name = {(byte) node};
             SweeperClient.serve(process.network(), _ -> completedFuture(name));
         }

@@ -11,14 +11,12 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
-import org.payledger.consensus.Consensus;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeConfig;
 import org.payledger.server.config.NodeDirectory;
-import org.payledger.server.process.PidFile;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import picocli.CommandLine.Command;
@@ -111,22 +109,14 @@ public final class ClusterCommand {
     void forceQuorum(
             @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's directory.") Path dir,
             @Option(names = "--accept-data-loss", required = true, description = "Says that the other replicas will never run again.") boolean accepted,
-            @Parameters(arity = "1..*", paramLabel = "SHARD") List<Integer> shards) throws IOException {
+            @Option(names = "--gone", split = ",", paramLabel = "NODE", description = "Nodes whose machines do not answer, and that you know to be down for good.") @Nullable List<Integer> gone,
+            @Parameters(arity = "1..*", paramLabel = "SHARD") List<Integer> shards)
+            throws IOException, InterruptedException {
         if (!accepted) throw new CommandFailure("give --accept-data-loss");
-        var directory = new NodeDirectory(dir);
-        int node = directory.readConfig().node();
-        List<Integer> held = Maps.load(directory).current().shardsOn(node);
-        if (!held.containsAll(shards)) throw new CommandFailure("node " + node + " holds only the shards " + held);
-        if (PidFile.holder(directory).isEmpty()) {
-            throw new CommandFailure(
-                    "node " + node + " is not running. Start it and every other survivor first, so that"
-                            + " it can check that the shards have no leader and that no peer has more of their logs");
-        }
-        for (int shard : shards)
-            Consensus.forceQuorum(directory.consensus(), shard);
+        int node = ForcedQuorumOrders.give(new NodeDirectory(dir), shards, gone == null ? List.of() : gone);
         say("Ordered node " + node + " to decide alone for the shards " + shards
-                + ". It declines if one has a leader, or a peer has more of its log or the same order.");
-        say("In a few seconds, check its log and `payledger status`. Then replace the lost nodes, to restore their copies.");
+                + ". It declines if one has a leader, or unless every other node of it agrees or is gone.");
+        say("In ten seconds, check `payledger status`. Then replace the lost nodes, to restore their copies.");
     }
 
     private void join(ClusterOptions cluster, List<Site> sites, @Nullable Path certificates, @Nullable Integer replaces)

@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Consensus;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.model.LedgerRules;
@@ -96,6 +99,20 @@ final class Cluster {
         disk.failReads(() -> false);
         disk.failWrites(_ -> false);
         install(id, Objects.requireNonNull(installed.get(id)), false);
+    }
+
+    /** Leaves an order to force a quorum, as the command does, unless the node has no replica of the shard. */
+    void order(int id, int shard, List<Integer> gone) {
+        NodeProcess node = up(id);
+        var order = new ForceOrder(gone,
+                node != null && shard < node.map().placements().size() && node.map().isFounding(shard));
+        try {
+            Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, order);
+        } catch (NoSuchFileException _) {
+            diary.note("node " + id + " has no replica of shard " + shard);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     List<Integer> ids() {

@@ -55,7 +55,7 @@ final class DiskAccidents {
     /** Returns what brings the node back, or nothing if too many disks are in doubt already. */
     Optional<Runnable> forget(int id, Fault how, int other) {
         long inDoubt = Stream.of(forgetful, rotten, Set.of(id)).flatMap(Set::stream).distinct().count();
-        if (inDoubt > (fewestVoters() - 1) / 2 || foreign.contains(id) || !images.containsKey(id))
+        if (inDoubt > (cluster.plan.replicas() - 1) / 2 || foreign.contains(id) || !images.containsKey(id))
             return Optional.empty();
         forgetful.add(id);
         cluster.invariants.excuseLoss(id);
@@ -101,13 +101,6 @@ final class DiskAccidents {
         spare.disk().restore(old.get(random.nextInt(old.size())).disk);
         cluster.startCopy(id);
         return Optional.of(spare::losePower);
-    }
-
-    /** A dead voter is removed before its successor joins, and meanwhile the shard can spare one disk fewer. */
-    private int fewestVoters() {
-        return cluster.running().stream().flatMap(node -> node.hosts().stream())
-                .mapToInt(host -> host.replica().status().members().size()).filter(voters -> voters > 0)
-                .reduce(cluster.plan.replicas(), Math::min);
     }
 
     private Machine stopped(int id) {

@@ -1,8 +1,5 @@
 package org.payledger.tools.simulation;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +7,6 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.server.cluster.ClusterMap;
 
@@ -118,13 +114,8 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
     }
 
     private void order(int id, int shard) {
-        try {
-            Consensus.forceQuorum(NodeProcess.directoryOn(cluster.machine(id).disk()).consensus(), shard);
-        } catch (NoSuchFileException _) {
-            // The node has no replica of it.
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        cluster.order(id, shard,
+                cluster.ids().stream().filter(other -> cluster.machine(other).process() == null).toList());
     }
 
     private void runFor(long millis) {

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Simulation;
-import org.payledger.tools.chaos.load.Population;
 
 /** Every clock jumps further ahead than a shard would follow by itself. */
 final class LongJumpTest {
@@ -19,11 +17,8 @@ final class LongJumpTest {
     @Test
     void aJumpOfAYearIsFollowedOnlyOnceItHasLastedTenMinutes() {
         var simulation = new Simulation(1);
-        var plan = new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10),
-                false,
-                new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32);
         try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
-            var cluster = new Cluster(simulation, plan, diary);
+            var cluster = new Cluster(simulation, Plan.calm(), diary);
             cluster.ids().forEach(cluster::start);
             cluster.demand("a cluster that is well", cluster::isWell);
             // Ledger time is already ahead, so it will lag by less than the jump.

@@ -40,4 +40,10 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
                 faults,
                 random.nextInt(4, 17), random.nextInt(3, 16), 4 << random.nextInt(4));
     }
+
+    /** Three nodes with one shard and no faults, for a test that has its own script. */
+    static Plan calm() {
+        return new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10), false,
+                new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32);
+    }
 }

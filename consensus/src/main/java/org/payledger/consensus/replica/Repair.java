@@ -1,0 +1,134 @@
+package org.payledger.consensus.replica;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Raft;
+import org.payledger.consensus.core.Trust;
+import org.payledger.consensus.core.Voice;
+import org.payledger.consensus.replica.Opening.Plan;
+import org.payledger.consensus.replica.Request.Answer;
+
+/**
+ * Decides when a replica gives up files that are or may be damaged. A leader must first have found its own sound, and be
+ * able to do without this replica. Until then the replica runs on if it can, and leaves its files alone if it cannot.
+ */
+final class Repair {
+    /** In election timeouts: how long a replica that has stopped in doubt asks to be excused. */
+    private static final int DOUBT_TIMEOUTS = 15;
+    private static final long FIRST_TENURE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_TENURE_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final Damage damage = new Damage();
+
+    private final Site site;
+    private final ReplicaClock clock;
+    private final Consumer<Plan> open;
+    /** Why the replica has no files that it can use, while it waits for the others. */
+    private Halt.@Nullable Remedy lost;
+    private long electingSince = NEVER;
+    private boolean asking;
+    private long askAt;
+    private long handOverAt;
+    private long tenureNanos = FIRST_TENURE_NANOS;
+    private int handOvers;
+
+    Repair(Site site, ReplicaClock clock, Consumer<Plan> open) {
+        this.site = site;
+        this.clock = clock;
+        this.open = open;
+    }
+
+    /** Has a running replica with damage stop when it may. A leader first makes way for each other voter in turn. */
+    void tend(Run<?> run, Jobs jobs, long now) {
+        if (!damage.isKnown() || run.raft.leader() == Raft.NOBODY) return;
+        Leadership leadership = run.serving();
+        if (run.raft.leader() != site.self()) {
+            ask(run.raft.leader(), true,
+                    () -> jobs.halt(new Halt(Halt.Remedy.DOUBT, String.valueOf(damage.problem()))));
+        } else if (leadership != null && now >= handOverAt) {
+            List<Integer> heirs = run.raft.log().members().voters().stream().filter(node -> node != site.self())
+                    .toList();
+            if (heirs.isEmpty() || !leadership.leader.handOver(heirs.get(Math.floorMod(handOvers++, heirs.size()))))
+                return;
+            handOverAt = now + tenureNanos;
+            tenureNanos = Math.min(2 * tenureNanos, MAX_TENURE_NANOS);
+        }
+    }
+
+    /** Has a replica that stopped in doubt rebuilt, or else go on with its files. */
+    void resolveDoubt(List<Integer> members, Lineage lineage) {
+        askAll(members, lineage, clock.advance() + DOUBT_TIMEOUTS * site.timing().timeout());
+    }
+
+    void awaitPeers(Halt.Remedy why) {
+        lost = why;
+        electingSince = NEVER;
+    }
+
+    /** Notes that the files are being opened, or that the replica is closed. */
+    void endWaiting(Plan plan) {
+        lost = null;
+        if (!(plan instanceof Plan.Renew || plan instanceof Plan.SetAside)) return;
+        damage.clear();
+        tenureNanos = FIRST_TENURE_NANOS;
+        handOverAt = 0;
+    }
+
+    /**
+     * Takes a peer's message while the replica does not run.
+     *
+     * @param own the lineage of the files as far as it is known
+     */
+    void receive(int from, Lineage own, Lineage theirs, Message message) {
+        boolean fromLeader = message instanceof Message.Append || message instanceof Message.Offer;
+        if (lost == null || !(fromLeader || message instanceof Message.VoteRequest)) return;
+        if (message instanceof Message.VoteRequest request && !request.binding()) {
+            site.send(from, theirs, new Message.Vote(0, request.ballot(), new Voice(Trust.DAMAGED, 0), true));
+        } else if (lost == Halt.Remedy.FILL) {
+            open.accept(new Plan.Renew(theirs));
+        } else if (theirs.overrules(own)) {
+            open.accept(new Plan.SetAside(theirs, false));
+        } else if (fromLeader) {
+            electingSince = NEVER;
+            ask(from, false, () -> {
+                if (lost != null) open.accept(new Plan.Renew(theirs));
+            });
+        } else {
+            // Elections that keep failing need this replica's vote, as after a power loss, and it needs a log to vote.
+            electingSince = Math.min(electingSince, clock.advance());
+            if (clock.advance() - electingSince >= site.timing().solitude()) open.accept(new Plan.Renew(theirs));
+        }
+    }
+
+    private void ask(int leader, boolean running, Runnable ifExcused) {
+        if (asking || clock.advance() < askAt) return;
+        asking = true;
+        site.askFor(leader, new Request.Excuse(running)).whenComplete((answer, _) -> {
+            asking = false;
+            askAt = clock.advance() + (answer == Answer.NOT_YET ? site.timing().heartbeat() : site.timing().timeout());
+            if (answer == Answer.AGREED) ifExcused.run();
+        });
+    }
+
+    private void askAll(List<Integer> members, Lineage lineage, long until) {
+        List<CompletableFuture<Answer>> asked = site.peersWith(members).stream()
+                .map(peer -> site.askFor(peer, new Request.Excuse(false)).exceptionally(_ -> Answer.NOT_EXCUSED))
+                .toList();
+        CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
+            List<Answer> answers = asked.stream().map(CompletableFuture::resultNow).toList();
+            if (answers.contains(Answer.AGREED)) {
+                open.accept(new Plan.Renew(lineage));
+            } else if (answers.isEmpty() || (clock.advance() >= until && !answers.contains(Answer.NOT_YET))) {
+                open.accept(new Plan.Retry());
+            } else {
+                site.loop().schedule(site.timing().heartbeat(), () -> askAll(members, lineage, until));
+            }
+        });
+    }
+}
