@@ -104,6 +104,10 @@ public final class Machine {
         turnNanos = typical.toNanos();
     }
 
+    public Duration turnDelay() {
+        return Duration.ofNanos(turnNanos);
+    }
+
     /** Lets milliseconds pass within some turns, so that work which is done in slices of time is really cut short. */
     public void setStumbles(boolean stumbling) {
         stumbles = stumbling;

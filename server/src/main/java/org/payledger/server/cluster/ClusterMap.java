@@ -51,6 +51,14 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
                 Collections.nCopies(slots.shards(), UNFOUNDED));
     }
 
+    /**
+     * One for each cell, so that no node holds two replicas. A single cell gets one for each of three nodes to lead.
+     * Shards can be added but not removed, and each one thins every node's batches.
+     */
+    public static int defaultShards(int nodes) {
+        return nodes < 6 ? Math.min(nodes, 3) : nodes / 3;
+    }
+
     /** The first map of a cluster: every node is active, and every shard is at its goal. */
     public ClusterMap founded() {
         require(members.size() >= replicas, replicas + " replicas need at least " + replicas + " nodes");

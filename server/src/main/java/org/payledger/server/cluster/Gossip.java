@@ -36,6 +36,7 @@ public final class Gossip {
         private volatile boolean answering;
         private volatile boolean asked;
         private volatile boolean warm;
+        private volatile long slowness = Slowness.UNKNOWN;
         /** The version of the map that the last answered ping named. */
         private volatile long announced;
         private volatile List<Integer> fitToLead = List.of();
@@ -46,6 +47,7 @@ public final class Gossip {
     private final Maps maps;
     private final MedianClock clock;
     private final Warmth warmth;
+    private final Slowness slowness;
     private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
     private final AtomicBoolean fetching = new AtomicBoolean();
     private volatile List<Integer> neighbours = List.of();
@@ -55,7 +57,9 @@ public final class Gossip {
     private long mapVersion;
     private long ticks;
 
-    public Gossip(Network network, Loop loop, Maps maps, MedianClock clock, LongSupplier compilingMillis) {
+    public Gossip(Network network, Loop loop, Maps maps, MedianClock clock, LongSupplier compilingMillis,
+            LongSupplier probeNanos) {
+        slowness = new Slowness(probeNanos);
         this.network = network;
         this.maps = maps;
         this.clock = clock;
@@ -68,7 +72,7 @@ public final class Gossip {
     public void start(Supplier<List<Integer>> fitToLead, Census census) {
         Supplier<byte[]> pong = () -> Codec.of(Pong.class)
                 .encode(new Pong(clock.ownMicros(), maps.current().version(), maps.clusterVersion(),
-                        fitToLead.get(), warmth.isWarm()));
+                        fitToLead.get(), warmth.isWarm(), slowness.nanos()));
         network.serve(Service.CLUSTER, (from, request, responder) -> {
             switch (Codec.of(Question.class).decode(request)) {
                 case Question.Ping(long version) -> {
@@ -127,6 +131,12 @@ public final class Gossip {
         return warmth.isSeasoned() && !contact(node).warm;
     }
 
+    /** The {@link Slowness} of this node, or of a neighbour that is warm and fit to lead a shard. */
+    long slownessOf(int node, int shard) {
+        if (node == network.self()) return slowness.nanos();
+        return isFitToLead(node, shard) && !isColder(node) ? contact(node).slowness : Slowness.UNKNOWN;
+    }
+
     /** Whether a neighbour has been silent for so long. If it has, the wait starts again. */
     boolean takeSilence(int node, Duration silence) {
         Contact contact = contact(node);
@@ -138,6 +148,7 @@ public final class Gossip {
 
     private void tick(boolean working) {
         warmth.look(working);
+        slowness.measure();
         followMap();
         boolean due = ++ticks % TICKS_PER_PING == 0;
         for (int node : neighbours) {
@@ -182,6 +193,7 @@ public final class Gossip {
         clock.heard(node, pong.clockMicros());
         contact.fitToLead = pong.fitToLead();
         contact.warm = pong.warm();
+        contact.slowness = pong.slowness();
         contact.heardNanos = loop.nanoTime();
         heardNanos = contact.heardNanos;
         fetchIfLater(node, pong.mapVersion());

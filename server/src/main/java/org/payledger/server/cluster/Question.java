@@ -29,8 +29,10 @@ sealed interface Question {
     /**
      * @param fitToLead the shards that the node is caught up on; none if it is stopping
      * @param warm see {@link Warmth}
+     * @param slowness see {@link Slowness}
      */
-    record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm) {}
+    record Pong(long clockMicros, long mapVersion, int clusterVersion, List<Integer> fitToLead, boolean warm,
+            long slowness) {}
 
     record Reports(List<NodeReport> reports) {}
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.payledger.consensus.Replica;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.runtime.Loop;
@@ -26,6 +27,8 @@ final class ShardReconciler {
     private static final long GOAL_AGE_NANOS = Duration.ofSeconds(2).toNanos();
     /** The same, while other nodes have been added and may be about to start. */
     private static final long CROWDED_GOAL_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+    /** How long a node leads before it asks whether it is too slow to, and how often it asks again. */
+    private static final long WEIGHING_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final ClusterContext node;
     private final Loop loop;
@@ -34,6 +37,7 @@ final class ShardReconciler {
     private final Probation probation;
     private long followedNanos;
     private long handedNanos;
+    private long weighedNanos;
     private long tenureNanos = TENURE_NANOS;
     private List<Integer> goal = List.of();
     private long goalNanos;
@@ -45,6 +49,7 @@ final class ShardReconciler {
         loop = node.loop();
         probation = new Probation(loop::nanoTime);
         followedNanos = loop.nanoTime();
+        weighedNanos = followedNanos;
         handedNanos = followedNanos - 2 * MAX_TENURE_NANOS;
     }
 
@@ -59,7 +64,8 @@ final class ShardReconciler {
         if (shard == 0 && node.maps().isRegisterOverruled()) return node.register().latest();
         Optional<Step> likely = next(node.map());
         return reportSilentNode().thenCompose(_ -> watchHeir(likely)).thenCompose(_ -> {
-            if (isGoalNew() || likely.isEmpty()) return DONE;
+            if (isGoalNew()) return DONE;
+            if (likely.isEmpty()) return leaveIfSlow();
             return likely.get() instanceof Step.HandOver(int heir) ? handOver(heir) : stepByLatestMap();
         });
     }
@@ -79,6 +85,24 @@ final class ShardReconciler {
     private List<Integer> fitVoters() {
         return replica.status().members().stream()
                 .filter(other -> other != node.self() && node.gossip().isFitToLead(other, shard)).toList();
+    }
+
+    /** Changes only the goal. Leadership then follows it as it always does. */
+    private CompletableFuture<Void> leaveIfSlow() {
+        Placement placement = node.map().placements().get(shard);
+        long now = loop.nanoTime();
+        if (now - Math.max(followedNanos, weighedNanos) < WEIGHING_NANOS || !placement.isSettled()
+                || placement.goal().getFirst() != node.self()) {
+            return DONE;
+        }
+        weighedNanos = now;
+        Function<ClusterMap, Optional<Integer>> better = map -> Slowness.betterLeader(map, shard,
+                other -> node.gossip().slownessOf(other, shard));
+        if (better.apply(node.map()).isEmpty()) return DONE;
+        LOG.info("Shard {} should be led by a faster machine", shard);
+        return node.register().change(map -> map.placements().get(shard).equals(placement)
+                ? better.apply(map).map(heir -> map.with(shard, placement.ledBy(heir))).orElse(map)
+                : map).thenCompose(_ -> DONE);
     }
 
     private CompletableFuture<Void> watchHeir(Optional<Step> likely) {

@@ -48,10 +48,11 @@ public final class Node {
      *
      * @param chart the view of {@code maps} by which the network routes
      * @param compilingMillis how long the JVM's compilers have worked so far
+     * @param probeNanos does a small, fixed piece of work, and says how long that took
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-            LongSupplier compilingMillis) {}
+            LongSupplier compilingMillis, LongSupplier probeNanos) {}
 
     private final Maps maps;
     private final Loop loop;
@@ -82,7 +83,8 @@ public final class Node {
         background = new BackgroundGateway(gatewayOn(loop), loop);
         routing.serveSweeps(background);
         cluster = new ClusterContext(network.self(), loop, maps, new MapRegister(background, loop, maps),
-                new Gossip(network, loop, maps, clock, environment.compilingMillis()), environment.rebuildAfter());
+                new Gossip(network, loop, maps, clock, environment.compilingMillis(), environment.probeNanos()),
+                environment.rebuildAfter());
         reconciler = new NodeReconciler(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
                 new SlotSpreader(cluster, background, this::leadsFirstShard)::run);

@@ -180,7 +180,7 @@ public final class Server implements AutoCloseable {
                 tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes()), tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis());
+                ThisMachine.compilingMillis(), new SpeedProbe());
     }
 
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {

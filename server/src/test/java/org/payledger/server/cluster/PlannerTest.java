@@ -27,6 +27,30 @@ class PlannerTest {
         assertThat(map.members()).allMatch(node -> map.neighboursOf(node.id()).size() <= replicas);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "3"})
+    void theDefaultsLoadNoNodeMoreThanItMustBeAtAnySize(int zones) {
+        for (int nodes = 3; nodes <= 30; nodes++) {
+            int shards = ClusterMap.defaultShards(nodes);
+            ClusterMap map = founded(nodes, zones, shards, 3);
+            // With zones, the smallest must hold a replica of every shard.
+            int most = zones == 0 ? Math.ceilDiv(3 * shards, nodes) : Math.ceilDiv(shards, nodes / zones);
+            assertThat(load(map, Placement::goal).getMax()).as("replicas on %d nodes", nodes).isEqualTo(most)
+                    .isEqualTo(nodes < 6 ? most : 1);
+            assertThat(load(map, shard -> shard.goal().subList(0, 1)).getMax()).as("leaders on %d nodes", nodes)
+                    .isOne();
+        }
+    }
+
+    @Test
+    void aSlowMachineKeepsItsShardIfTheOthersWouldBeSlowerStillWithTwo() {
+        ClusterMap map = founded(3, 0, 3, 3);
+        int slow = map.preferredLeaderOf(0);
+        assertThat(Slowness.betterLeader(map, 0, node -> node == slow ? 200 : 100)).isEmpty();
+        assertThat(Slowness.betterLeader(map, 0, node -> node == slow ? 300 : 100)).isPresent();
+        assertThat(Slowness.betterLeader(map, 0, node -> node == slow ? 300 : Slowness.UNKNOWN)).isEmpty();
+    }
+
     @Test
     void keepsZonesApartEvenIfThatLeavesFewerCells() {
         ClusterMap map = founded(6, 3, 9, 3);
@@ -130,10 +154,13 @@ class PlannerTest {
     }
 
     private static int spread(ClusterMap map, Function<Placement, List<Integer>> nodes) {
-        IntSummaryStatistics load = map.active().stream()
+        return load(map, nodes).getMax() - load(map, nodes).getMin();
+    }
+
+    private static IntSummaryStatistics load(ClusterMap map, Function<Placement, List<Integer>> nodes) {
+        return map.active().stream()
                 .mapToInt(node -> (int) map.placements().stream()
                         .filter(shard -> nodes.apply(shard).contains(node.id())).count())
                 .summaryStatistics();
-        return load.getMax() - load.getMin();
     }
 }

@@ -32,8 +32,7 @@ public final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<Site> sites = nodes.sites();
         var directory = new ClusterDirectory(dir);
-        // Shards can be added but not removed, and each one thins every node's batches.
-        int shards = Math.max(Math.min(sites.size(), 3), sites.size() / 3);
+        int shards = ClusterMap.defaultShards(sites.size());
         ClusterMap map = directory.found(ledger.newMap(sites.size(), shards), sites, nodes.security(),
                 JvmOptions.forSites(sites), null);
         report(spec.commandLine().getOut(), directory, map, nodes.security());

@@ -63,7 +63,7 @@ final class NodeProcess {
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
                 Storage.create(plan.storeMemoryBytes(), random), plan.rebuildAfter(), new CompositeMeterRegistry(),
-                () -> 0);
+                () -> 0, () -> machine.turnDelay().toNanos());
         loops.first().execute(() -> {
             var made = new Node(environment);
             made.join(new Census(process.network(), () -> new NodeReport(id, Node.VERSION, made.isHealthy(),

@@ -1,0 +1,38 @@
+# Moving leadership off a slow machine
+
+**Problem.** From 24 one-core machines up, a few leaders were always full and set the tail. We put that down to slower cores.
+
+## What differs between the machines
+
+24 one-core machines and 8 shards took the mix at 12,000 payments a second through the client. Beside the load, each timed some fixed
+pieces of work, and we read its share of stolen time.
+
+| Signal | Range over the 24 | Follows the node's role? |
+|---|---|---|
+| 20,000 rounds of arithmetic | 25-32 µs | No |
+| 200 dependent reads in 64 MB | 95-138 µs | A little |
+| Waking from a sleep, median | 146-347 µs late | Yes |
+| Stolen time | 0-19% | Yes. With an idle-priority spinner on every machine, **all** showed 10-20% |
+| Time in stalls of over 5 ms | 0-15% | Yes |
+
+**So the guess was wrong for this set.** Its cores were within 28% of each other. The host takes time from whichever machine is nearly full,
+and the full ones were mostly the leaders that got most packets: 2,500-3,000 a second, against 1,500-2,000 for the others.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Leave a leader whose loop is late, or whose time is stolen | Not built. Both follow the role, so leadership would circle a busy cell, and each heir would compile a leader's code under load |
+| Compare how long replicas take to apply the same entries | Not built. A spare follower applies them in larger batches, and a leader also answers |
+| **Time fixed work, and weigh it by the shards that a node leads** | Chosen |
+
+A leader moves the goal to another replica if that lowers the heavier burden by a fifth. The figure is a median over 15 s, and does not
+depend on the role, so a move cannot cause the next. The choice is kept in the map, where every node's first guess of a leader comes from.
+
+It moves leadership off hardware that is slower. **It does nothing for a machine that is only busy**, and little for the set above.
+
+## Even placement
+
+The default was at least three shards, so six to eight nodes, which make two cells, gave one cell twice the other's load. It is now one shard for
+each cell from six nodes up. `PlannerTest` checks every size from 3 to 30. Up to two nodes then hold no replica, which is better than
+a second replica on some: the busiest node sets the tail.
