@@ -19,11 +19,11 @@ record Aftermath(Cluster cluster, Callers callers) {
         feed.stream().flatMap(List::stream).flatMap(transaction -> transaction.entries().stream())
                 .forEach(entry -> balances.merge(entry.account(), entry.amount(), Long::sum));
         require(balances.values().stream().mapToLong(Long::longValue).sum() == 0, "the feed sums to zero: " + balances);
-        Views.Snapshot snapshot = callers.ask(new Operation.TakeSnapshot()).as(Views.Snapshot.class);
+        Views.Snapshot snapshot = callers.await(new Operation.TakeSnapshot()).as(Views.Snapshot.class);
         require(snapshot.totals().values().stream().allMatch(total -> total == 0), snapshot + " sums to zero");
         Map<OpenAccount, Views.Account> shown = new LinkedHashMap<>();
         for (OpenAccount account : cluster.plan.people().accounts()) {
-            Views.Account read = callers.ask(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
+            Views.Account read = callers.await(new Operation.ReadAccount(account.id(), null)).as(Views.Account.class);
             long posted = balances.getOrDefault(account.id(), 0L);
             require(read.balance() == posted && posted >= -account.creditLimit(),
                     read + " holds the feed's " + posted + ", within its limit");
@@ -37,7 +37,7 @@ record Aftermath(Cluster cluster, Callers callers) {
     }
 
     private int payOut(OpenAccount account, long amount) {
-        return callers.ask(Traffic.payOut(account, amount)).status();
+        return callers.await(Traffic.payOut(account, amount)).status();
     }
 
     private static void require(boolean holds, String claim) {

@@ -57,7 +57,7 @@ final class Callers implements Caller {
         void serve(Gateway gateway) {
             new GatewayApi(gateway, () -> !abandoned).answer(call.operation).whenComplete((reply, failure) -> {
                 if (failure != null)
-                    cluster.diary.fail("Every request is answered or refused", "" + call.operation, failure);
+                    ledger.diary().fail("Every request is answered or refused", "" + call.operation, failure);
                 else
                     scheduler.after(travelNanos(), () -> end(reply));
             });
@@ -70,7 +70,7 @@ final class Callers implements Caller {
             if (abandoned) return;
             abandoned = true;
             deadline.cancel();
-            if (cluster.lostWrites && reply.equals(GatewayApi.NAMES_LOST_ID)) {
+            if (ledger.hasLostWrites() && reply.equals(GatewayApi.NAMES_LOST_ID)) {
                 open.remove(call);
                 return;
             }
@@ -79,25 +79,27 @@ final class Callers implements Caller {
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
                 return;
             }
-            if (reply.replayed() && call.attempts > 1) cluster.diary.reached.add(Rare.REPLAY_OF_AN_UNKNOWN);
-            if (reply.status() == 202 && cluster.map().moving() != null)
-                cluster.diary.reached.add(Rare.FACT_PARKED_DURING_A_MOVE);
+            if (reply.replayed() && call.attempts > 1) ledger.diary().reached.add(Rare.REPLAY_OF_AN_UNKNOWN);
+            if (reply.status() == 202 && ledger.isMovingSlots())
+                ledger.diary().reached.add(Rare.FACT_PARKED_DURING_A_MOVE);
             open.remove(call);
             call.done.accept(reply);
         }
     }
 
-    private final Cluster cluster;
+    final Recorder recorder;
+
+    private final SimulatedLedger ledger;
     private final Scheduler scheduler;
-    private final Recorder recorder;
+
     private final RandomGenerator random;
     private final Set<Call> open = new LinkedHashSet<>();
     private int stepsToCome;
 
-    Callers(Cluster cluster, Recorder recorder) {
-        this.cluster = cluster;
+    Callers(SimulatedLedger ledger, Recorder recorder) {
+        this.ledger = ledger;
         this.recorder = recorder;
-        scheduler = cluster.scheduler;
+        scheduler = ledger.scheduler();
         random = scheduler.random().split();
     }
 
@@ -120,22 +122,16 @@ final class Callers implements Caller {
         });
     }
 
-    CompletableFuture<Reply> call(Operation operation) {
-        var reply = new CompletableFuture<Reply>();
-        send(operation, reply::complete);
-        return reply;
-    }
-
     /** Runs the simulation until this and every other request has its answer. */
-    Reply ask(Operation operation) {
-        CompletableFuture<Reply> reply = call(operation);
+    Reply await(Operation operation) {
+        CompletableFuture<Reply> reply = ask(operation);
         awaitAnswers();
         return reply.join();
     }
 
     void awaitAnswers() {
         try {
-            cluster.demand("every answer", () -> open.isEmpty() && stepsToCome == 0);
+            ledger.demand("every answer", () -> open.isEmpty() && stepsToCome == 0);
         } catch (AssertionError e) {
             open.stream().limit(3)
                     .forEach(call -> e.addSuppressed(new AssertionError("unanswered: " + call.operation)));
@@ -144,14 +140,12 @@ final class Callers implements Caller {
     }
 
     private void attempt(List<Call> calls) {
-        List<Integer> ids = cluster.ids();
+        List<Integer> ids = ledger.nodes();
         int id = ids.get(random.nextInt(ids.size()));
         List<Attempt> attempts = calls.stream().map(call -> new Attempt(call, id)).toList();
         scheduler.after(travelNanos(), () -> {
-            NodeProcess node = cluster.reach(id);
-            if (node == null) attempts.forEach(attempt -> attempt.end(REFUSED));
-            else
-                node.enter(random, gateway -> attempts.forEach(attempt -> attempt.serve(gateway)));
+            if (!ledger.enter(id, random, gateway -> attempts.forEach(attempt -> attempt.serve(gateway))))
+                attempts.forEach(attempt -> attempt.end(REFUSED));
         });
     }
 

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.simulator.Scheduler;
@@ -51,6 +52,17 @@ final class Diary implements AutoCloseable {
         scheduler.checkAfterEachEvent(() -> {
             if (broken != null) throw broken;
         });
+    }
+
+    /** Plays a seed with a diary open, and names the seed in whatever goes wrong. */
+    static <T> T keep(long seed, Scheduler scheduler, Consumer<String> out, Function<Diary, T> play) {
+        try (var diary = new Diary(scheduler, out)) {
+            return play.apply(diary);
+        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            throw new AssertionError(
+                    "seed " + seed + ": " + (failure instanceof AssertionError ? failure.getMessage() : failure),
+                    failure);
+        }
     }
 
     void note(String what) {

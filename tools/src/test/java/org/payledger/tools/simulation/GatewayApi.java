@@ -26,6 +26,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.Leg;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
@@ -84,6 +85,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     case Outcome.Refused<Tracked> refused -> refusal(refused.refusal(), false);
                     case null -> refusal(Refusal.of(Reason.PAYMENT_NOT_FOUND), false);
                 });
+            case Operation.CloseException close -> gateway.closeAnomaly(close.id(), close.note())
+                    .thenApply(found -> found.map(row -> reply(200, false, GatewayViews.exception(row, close.note())))
+                            .orElseGet(() -> reply(404, false, new Views.Problem("exception_not_found", false))));
             case Operation.TakeSnapshot _ ->
                 gateway.snapshot().thenApply(made -> reply(201, false, views.snapshot(made)));
             case Operation.ReadPage page ->
@@ -120,17 +124,22 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         Fact fact = new Fact(Fact.Type.valueOf(constant(said.type())),
                 requireNonNullElse(said.refund(), requireNonNullElse(said.dispute(), "")), said.amount());
         Notice notice = Notice.of(fact);
-        if (notify.channel() instanceof Operation.Channel.Stripe(long amount, String currency)) {
-            var charge = new Charge("", "ch_" + notify.payment(), currency, amount, amount, 1, true);
-            notice = fact.type().isPayment()
-                    ? new Notice.Captured(charge)
-                    : fact.type().isRefund()
-                            ? new Notice.Refund(charge, fact, "", 0)
-                            : new Notice.Dispute(charge, fact, 0, 0);
+        if (notify.channel() instanceof Operation.Channel.Stripe event) {
+            var charge = new Charge("", event.charge(), event.currency(), event.amount(), event.captured(),
+                    event.created() * 1_000_000, true);
+            notice = switch (fact.type()) {
+                case PAYMENT_SUCCEEDED -> new Notice.Captured(charge);
+                case PAYMENT_FAILED -> new Notice.Failed(charge);
+                case REFUND_SUCCEEDED, REFUND_FAILED -> new Notice.Refund(charge, fact, "", 0);
+                case DISPUTE_OPENED, DISPUTE_LOST, DISPUTE_WON ->
+                    new Notice.Dispute(charge, fact, event.reinstated(), 0);
+            };
         }
-        return notify.paymentKey() != null
-                ? gateway.notifyByKey(notify.paymentKey(), notice, wanted)
-                : gateway.notify(id(requireNonNull(notify.payment())), notice, wanted);
+        if (notify.paymentKey() != null) return gateway.notifyByKey(notify.paymentKey(), notice, wanted);
+        TransactionId payment = gateway.ids().parse(Ids.PAYMENT, requireNonNull(notify.payment()));
+        return payment == null
+                ? gateway.notifyUnknown(notify.payment(), notice)
+                : gateway.notify(payment, notice, wanted);
     }
 
     private CompletableFuture<Map<String, Object>> page(URI target, GatewayViews views) {
@@ -157,8 +166,9 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), null, null, cursor,
                             limit)
                     .thenApply(found -> GatewayViews.page(found.orElseThrow(), views::payment));
-            case "exceptions" -> gateway.anomalies(true, cursor, limit)
-                    .thenApply(page -> GatewayViews.page(page, GatewayViews::exception));
+            case "exceptions" -> gateway.anomalies(!query.containsKey("status"), cursor, limit)
+                    .thenApply(
+                            page -> GatewayViews.page(page, row -> GatewayViews.exception(row, row.anomaly().note())));
             default -> throw new IllegalArgumentException("there is no list at " + target);
         };
     }

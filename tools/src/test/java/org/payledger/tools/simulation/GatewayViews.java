@@ -5,6 +5,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,10 @@ record GatewayViews(Ids ids) {
         return body;
     }
 
-    static Views.OpenException exception(Anomaly.Listed listed) {
+    static Views.ListedException exception(Anomaly.Listed listed, @Nullable String note) {
         Anomaly anomaly = listed.anomaly();
-        return new Views.OpenException(word(anomaly.kind()), anomaly.subject(), anomaly.detail());
+        return new Views.ListedException(listed.id(), word(anomaly.kind()), anomaly.subject(), anomaly.detail(),
+                anomaly.note(), !Objects.equals(note, anomaly.note()));
     }
 
     Created created(Recorded made) {

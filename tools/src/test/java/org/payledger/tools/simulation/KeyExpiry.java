@@ -18,7 +18,7 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         Duration life = WINDOW.multipliedBy(2).plus(RETENTION);
         String key = (random.nextBoolean() ? "{c0}" : "") + "expiring " + random.nextLong();
         var pay = new Operation.Pay(key, "c0", "m0", 1, 0, "USD", null);
-        Reply first = callers.ask(pay);
+        Reply first = callers.await(pay);
         long paidNanos = cluster.scheduler.nowNanos();
         Reply latest = first;
         Duration age = Duration.ZERO;
@@ -26,11 +26,11 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
             if (age.compareTo(life.plus(ALLOWANCE)) > 0) throw new AssertionError("A key is still known after " + age);
             if (random.nextInt(4) == 0) restartANode();
             cluster.scheduler.runFor(STEP);
-            latest = callers.ask(pay);
+            latest = callers.await(pay);
             age = Duration.ofNanos(cluster.scheduler.nowNanos() - paidNanos);
         }
         if (age.compareTo(life.minus(STEP)) < 0) throw new AssertionError("A key was forgotten after " + age);
-        if (!latest.succeeded() || !callers.ask(pay).sameResult(latest)) {
+        if (!latest.succeeded() || !callers.await(pay).sameResult(latest)) {
             throw new AssertionError("A forgotten key is not like a new one: " + latest);
         }
         cluster.diary.reached.add(Rare.KEY_EXPIRED);

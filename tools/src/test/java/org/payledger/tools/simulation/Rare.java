@@ -2,36 +2,69 @@ package org.payledger.tools.simulation;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.Machine;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Views;
+import org.payledger.tools.chaos.history.Views.ListedException;
 import org.payledger.tools.chaos.history.Views.Transaction;
 
 /** States that the seeds must reach, since a check proves nothing about what never happens. */
 enum Rare {
-    LOAN, REPAYMENT, REFUSAL_FOR_FUNDS, EXPIRED_HOLD, PARKED_FACT, KEY_REUSED, REPLAY_OF_AN_UNKNOWN, HALT, REJOINING,
-    MEMBERS_CHANGED, STATES_COMPARED,
-    LOAN_DURING_A_DEBIT, SLOTS_MOVED, FACT_PARKED_DURING_A_MOVE, TWO_LEADERS, DAMAGE_FOUND, NODE_GIVEN_UP, NODE_REMOVED,
-    QUORUM_FORCED, KEY_EXPIRED;
+    // Only whole nodes reach these. A few seeds reach the first four.
+    HALT, REJOINING, MEMBERS_CHANGED, STATES_COMPARED, TWO_LEADERS, DAMAGE_FOUND, NODE_GIVEN_UP, NODE_REMOVED,
+    QUORUM_FORCED,
+    // Both kinds of run reach these, and a few seeds the first six.
+    LOAN, REPAYMENT, REFUSAL_FOR_FUNDS, PARKED_FACT, KEY_REUSED, REPLAY_OF_AN_UNKNOWN, EXPIRED_HOLD,
+    LOAN_DURING_A_DEBIT,
+    SLOTS_MOVED, FACT_PARKED_DURING_A_MOVE, KEY_EXPIRED, SECOND_CHARGE, CLOSED_BY_ANOTHER, EXCESS_AFTER_A_CLOSED_ONE,
+    // Only bare shards are sure to reach these.
+    HOARD, LOST_ID_NAMED, WINDOW_ENDED, FACT_GIVEN_UP, OVERDUE, PART_JOINED, PART_INVITED, PART_OPENED_ALONE,
+    PART_RETIRED, CLAIM_RENEWED, CLAIM_REDIRECTED, NOTICES_HANDED_OVER, EXCEPTION_REFERRED, MENDED;
 
-    /** The others are demanded of a thousand seeds. */
-    static final Set<Rare> IN_A_FEW_SEEDS = EnumSet.range(LOAN, STATES_COMPARED);
+    /** What a thousand seeds must reach. */
+    static final Set<Rare> OF_WHOLE_NODES = EnumSet.range(HALT, EXCESS_AFTER_A_CLOSED_ONE);
+    static final Set<Rare> OF_BARE_SHARDS = EnumSet.range(LOAN, MENDED);
+    static final List<Rare> IN_A_FEW_SEEDS = Stream
+            .concat(EnumSet.range(HALT, STATES_COMPARED).stream(), EnumSet.range(LOAN, REPLAY_OF_AN_UNKNOWN).stream())
+            .toList();
+
+    private static final Map<Class<? extends Command>, Rare> BY_COMMAND = Map.of(Command.Join.class, PART_JOINED,
+            Command.Invite.class, PART_INVITED, Command.Open.class, PART_OPENED_ALONE, Command.Rest.class, PART_RETIRED,
+            Command.Renew.class, CLAIM_RENEWED, Command.Redirect.class, CLAIM_REDIRECTED, Command.Park.class,
+            NOTICES_HANDED_OVER, Command.Refer.class, EXCEPTION_REFERRED, Command.Rejoin.class, MENDED);
+
+    static void findIn(Stream<Command> log, Diary diary) {
+        log.map(command -> BY_COMMAND.get(command.getClass())).filter(Objects::nonNull).forEach(diary.reached::add);
+    }
+
+    static void findIn(Cluster cluster) {
+        ClusterMap map = cluster.map();
+        if (map.slots().shards() > cluster.plan.shards()) cluster.diary.reached.add(SLOTS_MOVED);
+        if (map.present().size() < map.members().size()) cluster.diary.reached.add(NODE_REMOVED);
+    }
 
     /** Notes the states that show in the end. The others are noted as they occur. */
-    static void findIn(History history, Cluster cluster) {
+    static void findIn(History history, Diary diary) {
         List<Transaction> feed = history.feed().stream().flatMap(List::stream).toList();
         List<Transaction> loans = feed.stream().filter(row -> row.type().equals("shortfall")).toList();
         List<Exchange> answered = history.exchanges().stream().filter(exchange -> !exchange.reply().unknown()).toList();
         Set<String> codes = answered.stream().map(exchange -> exchange.reply().code()).collect(Collectors.toSet());
-        ClusterMap map = cluster.map();
+        List<ListedException> exceptions = history.listings().stream()
+                .flatMap(listing -> listing instanceof Listing.Exceptions all ? all.rows().stream() : Stream.empty())
+                .toList();
         BiConsumer<Rare, Boolean> note = (state, reached) -> {
-            if (reached) cluster.diary.reached.add(state);
+            if (reached) diary.reached.add(state);
         };
         note.accept(LOAN, !loans.isEmpty());
         note.accept(LOAN_DURING_A_DEBIT,
@@ -43,8 +76,19 @@ enum Rare {
         note.accept(EXPIRED_HOLD,
                 answered.stream().anyMatch(exchange -> exchange.operation() instanceof Operation.ReadHold
                         && exchange.reply().as(Views.Hold.class).status().equals("expired")));
-        note.accept(SLOTS_MOVED, map.slots().shards() > cluster.plan.shards());
-        note.accept(NODE_REMOVED, map.present().size() < map.members().size());
+        note.accept(WINDOW_ENDED, codes.contains("idempotency_key_expired"));
+        note.accept(SECOND_CHARGE, exceptions.stream().anyMatch(row -> row.kind().equals("second_charge")));
+        note.accept(OVERDUE, exceptions.stream().anyMatch(row -> row.kind().equals("pending_too_long")));
+        note.accept(CLOSED_BY_ANOTHER,
+                answered.stream().anyMatch(exchange -> exchange.operation() instanceof Operation.CloseException
+                        && exchange.reply().succeeded() && exchange.reply().as(ListedException.class).alreadyClosed()));
+        List<String> exceeded = exceptions.stream().filter(row -> row.kind().equals("excess"))
+                .map(ListedException::subject).toList();
+        note.accept(EXCESS_AFTER_A_CLOSED_ONE, Set.copyOf(exceeded).size() < exceeded.size());
+        Set<String> unmatched = exceptions.stream().filter(row -> row.kind().equals("unmatched"))
+                .map(ListedException::subject).collect(Collectors.toSet());
+        note.accept(FACT_GIVEN_UP, answered.stream().anyMatch(exchange -> exchange.reply().succeeded()
+                && exchange.operation() instanceof Operation.Pay pay && unmatched.contains(pay.key())));
     }
 
     private static boolean racesWith(Transaction loan, Exchange exchange) {

@@ -8,7 +8,6 @@ import java.util.random.RandomGenerator;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.Simulation;
-import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.DateCheck;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.History;
@@ -37,13 +36,7 @@ final class Run {
     /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
     static Result of(long seed, Consumer<String> log, Consumer<History> evidence) {
         var simulation = new Simulation(seed);
-        try (var diary = new Diary(simulation.scheduler(), log)) {
-            return new Run(seed, simulation, diary).play(evidence);
-        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-            throw new AssertionError(
-                    "seed " + seed + ": " + (failure instanceof AssertionError ? failure.getMessage() : failure),
-                    failure);
-        }
+        return Diary.keep(seed, simulation.scheduler(), log, diary -> new Run(seed, simulation, diary).play(evidence));
     }
 
     static Result of(long seed) {
@@ -54,28 +47,31 @@ final class Run {
         History history = traffic.history(List.of());
         try {
             endure();
-            if (cluster.lostWrites) traffic.checkAftermath();
-            else
-                history = traffic.readBack();
+            if (cluster.lostWrites) {
+                new Aftermath(cluster, traffic.callers).check(traffic.readEverything().feed());
+            } else {
+                traffic.probe();
+                history = traffic.readEverything();
+            }
             cluster.invariants.compareAll();
             runFor(50);
         } finally {
             evidence.accept(history);
         }
         if (!cluster.lostWrites) judge(history);
-        if (cluster.plan.shortKeys() && !cluster.lostWrites) traffic.outliveAKey();
+        if (cluster.plan.shortKeys() && !cluster.lostWrites) new KeyExpiry(cluster, traffic.callers, random).check();
         Scheduler scheduler = cluster.scheduler;
         return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
     }
 
     private void judge(History history) {
+        traffic.judge(history);
         var findings = new Findings();
-        Checker.check(history, findings);
         // Jumps of a few days are followed, and may add up.
         DateCheck.run(history.feed(), Machine.START.plus(Duration.ofDays(100)), findings);
-        if (!findings.broken().isEmpty()) throw new AssertionError(findings.evidence(2));
-        Rare.findIn(history, cluster);
+        Traffic.requireNone(findings);
+        Rare.findIn(cluster);
     }
 
     private void endure() {

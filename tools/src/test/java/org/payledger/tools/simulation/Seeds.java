@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.payledger.tools.chaos.history.History;
 
@@ -19,6 +20,9 @@ import org.payledger.tools.chaos.history.History;
 final class Seeds {
     /** With a step of as many as there are faults, every seed includes the same {@link Fault}. */
     private static final long STEP = Long.getLong("simulation.step", 1);
+
+    /** Whether to run {@link BareShards} in place of whole nodes. */
+    private static final boolean BARE = Boolean.getBoolean("simulation.bare");
 
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
     private long passed;
@@ -31,16 +35,20 @@ final class Seeds {
         long first = Long.parseLong(arguments[0]);
         long count = Long.parseLong(arguments[1]);
         if (count == 1) {
-            System.out.println(Run.of(first, System.out::println, Seeds::save));
+            System.out.println(run(first, System.out::println, Seeds::save));
             return;
         }
         var seeds = new Seeds();
         seeds.run(first, count, arguments.length > 2 ? Long.parseLong(arguments[2]) : 20);
         System.out.println(seeds);
-        Set<Rare> missed = EnumSet.allOf(Rare.class);
+        Set<Rare> missed = EnumSet.copyOf(BARE ? Rare.OF_BARE_SHARDS : Rare.OF_WHOLE_NODES);
         missed.removeIf(state -> seeds.passed < 1000 || STEP > 1 || seeds.reached.containsKey(state));
         if (!missed.isEmpty()) System.out.println("No seed reached " + missed);
         System.exit(seeds.failed == 0 && missed.isEmpty() ? 0 : 1);
+    }
+
+    private static Run.Result run(long seed, Consumer<String> log, Consumer<History> evidence) {
+        return BARE ? BareRun.of(seed, log, evidence) : Run.of(seed, log, evidence);
     }
 
     /** Seeds start in order, so the first failure says how many seeds a bug needs. */
@@ -49,7 +57,7 @@ final class Seeds {
         IntStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(_ -> {
             for (long turn; (turn = next.getAndIncrement()) < count && failures() < mostFailures;) {
                 try {
-                    add(Run.of(first + turn * STEP));
+                    add(run(first + turn * STEP, _ -> {}, _ -> {}));
                 } catch (AssertionError failure) {
                     add(failure);
                 }

@@ -7,6 +7,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.payledger.tools.chaos.check.Checker;
+import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -20,12 +22,15 @@ import org.payledger.tools.chaos.load.Races.Story;
 import org.payledger.tools.chaos.load.Readers;
 import org.payledger.tools.chaos.load.Recorder;
 import org.payledger.tools.chaos.load.StandardMix;
+import org.payledger.tools.chaos.load.Tangles;
 
 /** What the callers of one run ask for: a seed's own choice of the fault test's stories, and then everything again. */
 final class Traffic {
-    private final Cluster cluster;
+    final Callers callers;
+
+    private final SimulatedLedger ledger;
+    private final int largestBurst;
     private final Recorder recorder;
-    private final Callers callers;
     private final Population people;
     private final Readers readers;
     private final RandomGenerator random;
@@ -50,19 +55,25 @@ final class Traffic {
     }
 
     Traffic(Cluster cluster) {
-        this.cluster = cluster;
-        random = cluster.scheduler.random().split();
-        recorder = new Recorder(cluster.scheduler::nowNanos);
-        callers = new Callers(cluster, recorder);
-        people = cluster.plan.people();
-        readers = new Readers(callers::call, people, recorder, 4 << random.nextInt(8));
+        this(new WholeNodes(cluster), cluster.plan.burst());
+    }
+
+    Traffic(SimulatedLedger ledger, int largestBurst) {
+        this.ledger = ledger;
+        this.largestBurst = largestBurst;
+        random = ledger.scheduler().random().split();
+        recorder = new Recorder(ledger.scheduler()::nowNanos);
+        callers = new Callers(ledger, recorder);
+        people = ledger.people();
+        readers = new Readers(callers::ask, people, recorder, 4 << random.nextInt(8));
         List<Story> all = new ArrayList<>(new Races(callers, people, random).stories());
+        all.addAll(new Tangles(callers, people, readers, random).stories());
         all.add(new Story(16, new StandardMix(callers, people, random)::nextPayment));
         all.add(new Story(8, new Processors(callers, people, recorder, random, null)::next));
         all.addAll(List.of(reading(() -> readers.snapshot(random)), reading(() -> readers.balances(random, 5)),
                 reading(() -> readers.statement(random)), reading(() -> readers.statementInTinyPages(random)),
                 reading(() -> readers.payments(random)),
-                reading(() -> subscribers.computeIfAbsent(random.nextInt(cluster.plan.shards()), Subscriber::new)
+                reading(() -> subscribers.computeIfAbsent(random.nextInt(ledger.shards()), Subscriber::new)
                         .catchUp())));
         double share = random.nextDouble(0.1, 1);
         while (stories.isEmpty())
@@ -76,7 +87,11 @@ final class Traffic {
 
     /** Starts some stories within the coming milliseconds. */
     void burst(long spreadMillis) {
-        for (int left = random.nextInt(1, cluster.plan.burst() + 1); left > 0; left--)
+        burst(random.nextInt(1, largestBurst + 1), spreadMillis);
+    }
+
+    void burst(int count, long spreadMillis) {
+        for (int left = count; left > 0; left--)
             callers.later(random.nextLong(spreadMillis), () -> Story.tellOneOf(stories, random));
     }
 
@@ -84,34 +99,39 @@ final class Traffic {
         callers.awaitAnswers();
     }
 
-    /** Call it on a cluster that is well. */
-    History readBack() {
+    /** Once the faults have stopped: empties the small accounts, and sends everything again. */
+    void probe() {
         people.accounts().stream().filter(account -> account.id().startsWith("small")).forEach(this::spendExactly);
         callers.awaitAnswers();
         Readers.lastRequests(recorder.exchanges()).forEach(callers::send);
+        Readers.strayNotices(recorder.exchanges()).forEach(callers::send);
         callers.awaitAnswers();
+    }
+
+    History readEverything() {
         CompletableFuture<List<List<Views.Transaction>>> feed = readers.everything(random);
-        cluster.demand("the feed", feed::isDone);
+        ledger.demand("the feed", feed::isDone);
         return history(feed.join());
     }
 
-    /** In place of {@link #readBack}, after a loss. */
-    void checkAftermath() {
-        CompletableFuture<List<List<Views.Transaction>>> feed = readers.everything(random);
-        cluster.demand("the feed", feed::isDone);
-        new Aftermath(cluster, callers).check(feed.join());
+    void judge(History history) {
+        var findings = new Findings();
+        Checker.check(history, findings);
+        requireNone(findings);
+        Rare.findIn(history, ledger.diary());
     }
 
-    void outliveAKey() {
-        new KeyExpiry(cluster, callers, random).check();
+    static void requireNone(Findings findings) {
+        if (!findings.broken().isEmpty()) throw new AssertionError(findings.evidence(2));
     }
 
     History history(List<List<Views.Transaction>> feed) {
-        return new History(recorder.exchanges(), recorder.listings(), feed);
+        return new History(recorder.exchanges(), recorder.listings(), feed, ledger.rules());
     }
 
     /** The model sees a spending right that was lost or made only if somebody tries to use it. */
     private void spendExactly(OpenAccount account) {
+        callers.send(new ReadAccount("owed:" + account.id(), null));
         callers.send(new ReadAccount(account.id(), null), reply -> {
             long available = Math.max(0, reply.as(Views.Account.class).available());
             callers.send(payOut(account, available + 1), _ -> {
@@ -127,7 +147,7 @@ final class Traffic {
 
     private Story reading(Supplier<CompletableFuture<?>> read) {
         return new Story(4, () -> read.get().whenComplete((_, failure) -> {
-            if (failure != null) cluster.diary.fail("Every list can be read", "" + failure, failure);
+            if (failure != null) ledger.diary().fail("Every list can be read", "" + failure, failure);
         }));
     }
 }

@@ -12,6 +12,7 @@ import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Views.Account;
+import org.payledger.tools.chaos.history.Window;
 
 /** Balances: in the books at every ledger time, and as clients read them. */
 record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings findings) {
@@ -50,6 +51,15 @@ record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings find
         }
     }
 
+    /** Debt does not last beside funds that could repay it. */
+    private void repaid(Exchange readOfDebt, String debtor) {
+        var lately = new Window(readOfDebt.sent() - outcomes.rules.allowance().toNanos(), readOfDebt.answered());
+        long funds = books.during(debtor, lately, step -> step.balance() - step.held()).least()
+                + outcomes.creditLimit(debtor);
+        findings.expect(NO_OVERDRAFT, lately.start() < 0 || funds <= 0,
+                () -> debtor + " has long had " + funds + ", and still owes: " + readOfDebt);
+    }
+
     void read(Exchange exchange, ReadAccount read) {
         String account = read.account();
         if (!exchange.reply().succeeded()) {
@@ -70,6 +80,7 @@ record BalanceCheck(Books books, Lapses lapses, Outcomes outcomes, Findings find
         Possible balance = books.during(account, exchange.window(), Step::balance);
         findings.expect(FRESH_READS, balance.contains(shown.balance()),
                 () -> "balance not " + balance + ": " + exchange);
+        if (!Books.owner(account).equals(account) && shown.balance() < 0) repaid(exchange, Books.owner(account));
         if (Books.mayBeNegative(account)) return;
         Possible free = books.during(account, exchange.window(), Step::free,
                 lapses.unrecorded(account, exchange.window()));

@@ -177,7 +177,9 @@ final class Books {
                 for (Lapse lapse : lapses) {
                     Stay stay = stays.get(lapse.hold());
                     if (stay != null && stay.covers(steps, prefix))
-                        seen = seen.plus(new Possible(0, lapse.amount(), Set.of(0L, lapse.amount())));
+                        seen = seen.plus(lapse.shown().before(window)
+                                ? Possible.of(lapse.amount())
+                                : new Possible(0, lapse.amount(), Set.of(0L, lapse.amount())));
                 }
                 range.accept(seen.least());
                 range.accept(seen.most());

@@ -1,7 +1,10 @@
 package org.payledger.tools.chaos.check;
 
+import java.util.List;
+import java.util.Optional;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation;
 
 /** Runs every check. */
@@ -10,13 +13,16 @@ public final class Checker {
 
     /** A history whose run ended before the feed was read can be checked only for its keys of both kinds. */
     public static void check(History history, Findings findings) {
-        var outcomes = new Outcomes(history.exchanges(), findings);
+        var outcomes = new Outcomes(history, findings);
         AccessCheck.run(history.exchanges(), findings);
         if (history.feed().isEmpty()) return;
-        var payments = new Payments(history.exchanges(), outcomes, new RefundNames(history.exchanges(), outcomes));
+        Optional<Listing.Exceptions> exceptions = history.listings().stream()
+                .filter(Listing.Exceptions.class::isInstance).map(Listing.Exceptions.class::cast).findAny();
+        var listed = new Listed(exceptions.map(Listing.Exceptions::rows).orElse(List.of()));
+        var payments = new Payments(history, outcomes, listed);
         var journal = new Journal(history.feed(), outcomes, payments, findings);
         var books = new Books(journal, outcomes);
-        var lapses = new Lapses(journal, outcomes);
+        var lapses = new Lapses(journal, outcomes, history.exchanges());
         var endings = new EndingCheck(journal, lapses, outcomes, findings);
         var balances = new BalanceCheck(books, lapses, outcomes, findings);
         var facts = new PaymentCheck(payments, outcomes, findings);
@@ -26,7 +32,11 @@ public final class Checker {
         new AffordabilityCheck(books, outcomes, findings).run();
         facts.money(journal);
         endings.expiries(journal, outcomes);
-        new RefusalCheck(outcomes, payments, books, endings, findings).run();
+        new RefusalCheck(outcomes, payments, books, endings, lapses, findings).run();
+        exceptions.ifPresent(listing -> {
+            new ExceptionCheck(history, listing, listed, payments, findings).run(journal);
+            new UnmatchedCheck(history, listing, listed, outcomes, payments, findings).run();
+        });
         history.listings().forEach(listings::check);
         for (Exchange exchange : history.exchanges()) {
             if (exchange.operation() instanceof Operation.Notify notify
@@ -42,7 +52,7 @@ public final class Checker {
                 case Operation.TakeSnapshot _ -> listings.snapshot(exchange);
                 case Operation.ReadPage _ ->
                     findings.expect(Promise.LISTS, exchange.reply().succeeded(), exchange::toString);
-                case Operation.Keyed _,Operation.OpenAccount _,Operation.CreateApiKey _,Operation.RevokeApiKey _,Operation.UseApiKey _ ->
+                case Operation.Keyed _,Operation.OpenAccount _,Operation.CreateApiKey _,Operation.RevokeApiKey _,Operation.UseApiKey _,Operation.CloseException _ ->
                     {
                     }
             }

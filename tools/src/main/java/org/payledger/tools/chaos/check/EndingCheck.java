@@ -21,6 +21,8 @@ import org.payledger.tools.chaos.history.Window;
 /** Things that happen at most once to something else: the end of a hold, the reversal of a transaction. */
 final class EndingCheck {
     private static final Duration EXPIRY_ALLOWANCE = Duration.ofSeconds(30);
+    /** Clocks that were set back may hide some downtime from the ledger, but the faults never hide this much. */
+    private static final Duration WRONG_CLOCKS = Duration.ofHours(1);
 
     private final Map<String, Commit> endings = new HashMap<>();
     private final Jumps jumps;
@@ -70,6 +72,7 @@ final class EndingCheck {
         Duration leastRealAge = Duration.ofNanos(commit.window().start() - placed.window().end());
         boolean right = switch (commit.cause()) {
             case Capture capture -> capture.amount() <= hold.amount()
+                    && leastRealAge.compareTo(life.plus(WRONG_CLOCKS)) < 0
                     && (!time.isAfter(expires)
                             || jumps.leastAge(expires.minus(life), commit, leastRealAge, life).compareTo(life) <= 0);
             case null -> !time.isBefore(expires) && mostRealAge.plus(EXPIRY_ALLOWANCE).compareTo(life) >= 0;

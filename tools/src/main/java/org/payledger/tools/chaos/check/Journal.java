@@ -139,6 +139,8 @@ final class Journal {
 
     private Commit notified(Transaction transaction) {
         Payments.Known payment = payments.withId(transaction.payment());
+        if (payment != null && payments.chargesOf(payment) != null)
+            return new Commit(transaction, null, new Window(payment.made().start(), Long.MAX_VALUE));
         Window sent = payment == null ? null : payment.facts().get(transaction.fact());
         findings.expect(ONCE, sent != null, () -> "no client sent the fact in " + transaction);
         if (payment == null || sent == null) return new Commit(transaction, null, Window.ANY_TIME);

@@ -3,12 +3,15 @@ package org.payledger.tools.chaos.check;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.ReadHold;
 import org.payledger.tools.chaos.history.Views.Hold;
 import org.payledger.tools.chaos.history.Window;
 
@@ -19,16 +22,23 @@ final class Lapses {
 
     /**
      * @param earliest the first instant at which it can have expired
+     * @param shown when a look-up first showed it as expired, which may be never
      * @param recorded when its end was written, which may be never
      */
-    record Lapse(String hold, long amount, long earliest, Window recorded) {}
+    record Lapse(String hold, long amount, long earliest, Window shown, Window recorded) {}
 
     private static final Window NEVER = new Window(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private final Map<String, Lapse> byHold = new HashMap<>();
     private final Map<String, List<Lapse>> byAccount = new HashMap<>();
 
-    Lapses(Journal journal, Outcomes outcomes) {
+    Lapses(Journal journal, Outcomes outcomes, Collection<Exchange> exchanges) {
+        Map<String, Window> shown = new HashMap<>();
+        for (Exchange exchange : exchanges) {
+            if (exchange.operation() instanceof ReadHold read && exchange.reply().succeeded()
+                    && exchange.reply().as(Hold.class).status().equals("expired"))
+                shown.merge(read.hold(), exchange.window(), Window::firstOf);
+        }
         Map<String, Commit> endings = new HashMap<>();
         for (Commit commit : journal.commits()) {
             String hold = Books.endedHold(commit);
@@ -46,7 +56,8 @@ final class Lapses {
                 int before = Books.count(partition, each -> each.transaction().time().isBefore(expires));
                 long earliest = Math.max(partition.get(Math.max(0, before - 1)).window().start(),
                         placed.window().start() + Duration.ofSeconds(hold.expiresInSeconds()).minus(DRIFT).toNanos());
-                var lapse = new Lapse(id, hold.amount(), earliest, ending == null ? NEVER : ending.window());
+                var lapse = new Lapse(id, hold.amount(), earliest, shown.getOrDefault(id, NEVER),
+                        ending == null ? NEVER : ending.window());
                 byHold.put(id, lapse);
                 byAccount.computeIfAbsent(hold.customer(), _ -> new ArrayList<>()).add(lapse);
             }

@@ -26,14 +26,12 @@ import org.payledger.tools.chaos.history.Window;
 final class ListingCheck {
     private final Journal journal;
     private final Books books;
-    private final Payments payments;
     private final Findings findings;
     private final Map<String, List<Commit>> paymentsByParty = new HashMap<>();
 
     ListingCheck(Journal journal, Books books, Payments payments, Findings findings) {
         this.journal = journal;
         this.books = books;
-        this.payments = payments;
         this.findings = findings;
         for (Commit commit : journal.commits()) {
             Payments.Known payment = payments.withId(commit.transaction().id());
@@ -63,7 +61,8 @@ final class ListingCheck {
             case Listing.Statement statement -> statement(statement);
             case Listing.Payments list -> paymentList(list);
             case Listing.FollowedFeed feed -> followed(feed);
-            case Listing.Exceptions exceptions -> new ExceptionCheck(payments, findings).run(exceptions.rows());
+            case Listing.Exceptions _ -> {
+            }
         }
     }
 

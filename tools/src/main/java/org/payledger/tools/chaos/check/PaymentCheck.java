@@ -49,6 +49,11 @@ final class PaymentCheck {
                 factsByPayment.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(commit);
         }
         for (Known payment : payments.all()) {
+            Charges charges = payments.chargesOf(payment);
+            if (charges != null) {
+                netMoney(payment, charges);
+                continue;
+            }
             var state = new PaymentState();
             factsByPayment.getOrDefault(payment.id(), List.of())
                     .forEach(commit -> apply(payment.terms(), state, commit));
@@ -56,6 +61,15 @@ final class PaymentCheck {
             findings.expect(DURABLE, state.covers(acknowledged),
                     () -> payment + " should be " + acknowledged + ", but its transactions make it " + state);
         }
+    }
+
+    private void netMoney(Known payment, Charges charges) {
+        Amounts net = new PaymentState().money(payment.terms());
+        factsByPayment.getOrDefault(payment.id(), List.of()).forEach(
+                commit -> commit.transaction().entries().forEach(entry -> net.add(entry.account(), entry.amount())));
+        Amounts expected = charges.state().money(payment.terms());
+        findings.expect(FACTS, net.equals(expected),
+                () -> "expected " + expected + ", not " + net + ", for " + charges);
     }
 
     private void apply(Terms terms, PaymentState state, Commit commit) {
@@ -82,27 +96,28 @@ final class PaymentCheck {
     }
 
     void notification(Exchange exchange, Notify notify) {
-        Known payment = payments.namedBy(notify);
+        Known payment = payments.namedBy(notify, exchange.sent());
         boolean right = switch (exchange.reply().status()) {
             case 200 -> payment != null && !exchange.window().before(payment.made());
             case 202 -> notify.paymentKey() != null && (payment == null || !payment.made().before(exchange.window()));
             default -> payment == null
-                    && (notify.paymentKey() == null || couldBeDecided(notify.paymentKey(), exchange.window()));
+                    ? notify.paymentKey() == null || couldBeDecided(notify.paymentKey(), exchange.window())
+                    : payments.mayBeForEarlierUse(notify, payment, exchange.answered());
         };
         findings.expect(ANSWERS, right, () -> exchange + " for " + payment);
     }
 
     /** Once a key has a result that is no payment, it can never name one. */
     private boolean couldBeDecided(String key, Window window) {
-        Outcome outcome = outcomes.ofKey(key);
+        Outcome outcome = outcomes.ofKey(key, window.start());
         return outcome != null && !window.before(outcome.window());
     }
 
     /** A refused key shows its refusal, once that has been acknowledged. */
     void lookUpByKey(Exchange exchange, String key) {
-        Outcome outcome = outcomes.ofKey(key);
+        Outcome outcome = outcomes.ofKey(key, exchange.sent());
         if (outcome == null || outcome.reply().succeeded() || !(outcome.operation() instanceof Pay)) {
-            lookUp(exchange, payments.withKey(key));
+            lookUp(exchange, payments.withKey(key, exchange.sent()));
             return;
         }
         Reply reply = exchange.reply();
@@ -119,14 +134,17 @@ final class PaymentCheck {
             return;
         }
         Payment shown = exchange.reply().as(Payment.class);
+        Charges charges = payments.chargesOf(payment);
+        if (charges != null) {
+            if (charges.isSettledBefore(window)) lookUp(exchange, shown, payment.terms(), charges.state());
+            return;
+        }
         PaymentState state = PaymentState.of(shown, payments.names());
         Terms terms = payment.terms();
         findings.expect(FRESH_READS, state.covers(payment.stateFrom(fact -> fact.before(window)))
                 && payment.stateFrom(fact -> !window.before(fact)).covers(state), () -> exchange + " for " + payment);
-        findings.expect(FACTS, shown.id().equals(payment.id()) && Terms.of(shown).equals(terms)
-                && Amounts.byAccount(shown.entries()).equals(state.money(terms))
-                && shown.amountRefunded() == state.refunded(terms) && shown.amountDisputed() == state.disputed(terms),
-                () -> "expected " + state.money(terms) + " for " + terms + ": " + exchange);
+        findings.expect(FACTS, shown.id().equals(payment.id()), exchange::toString);
+        lookUp(exchange, shown, terms, state);
         for (Part refund : shown.refunds()) {
             String name = payments.names().of(shown.id(), refund.id());
             if (name.equals(refund.id())) continue;
@@ -135,6 +153,13 @@ final class PaymentCheck {
                     () -> refund + " should be listed once, as " + name + ": " + exchange);
         }
         lookUps.computeIfAbsent(payment.id(), _ -> new ArrayList<>(1)).add(exchange);
+    }
+
+    private void lookUp(Exchange exchange, Payment shown, Terms terms, PaymentState state) {
+        findings.expect(FACTS, Terms.of(shown).equals(terms) && shown.status().equals(state.status())
+                && Amounts.byAccount(shown.entries()).equals(state.money(terms))
+                && shown.amountRefunded() == state.refunded(terms) && shown.amountDisputed() == state.disputed(terms),
+                () -> "expected " + state + " and " + state.money(terms) + " for " + terms + ": " + exchange);
     }
 
     /** Call after every look-up has been passed in. */

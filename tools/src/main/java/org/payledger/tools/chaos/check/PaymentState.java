@@ -21,6 +21,7 @@ final class PaymentState {
     private static final List<String> DISPUTE_ORDER = List.of("open", "lost", "won");
 
     private String status = "pending";
+    private long uncaptured;
     private final Map<String, Part> refunds = new HashMap<>();
     private final Map<String, Part> disputes = new HashMap<>();
 
@@ -63,9 +64,19 @@ final class PaymentState {
         return Math.min(terms.amount(), sum(disputes, "open") + sum(disputes, "lost"));
     }
 
-    /** What refunds and disputes ask for, which may be more than the payment. */
-    long claimed() {
-        return sum(refunds, "succeeded") + sum(disputes, "open") + sum(disputes, "lost");
+    void leaveUncaptured(long amount) {
+        uncaptured = amount;
+    }
+
+    String status() {
+        return status;
+    }
+
+    /** The exception for what refunds and disputes ask beyond the captured amount, if they do. */
+    List<Listed.Matter> excess(Terms terms) {
+        long excess = uncaptured + sum(refunds, "succeeded") + sum(disputes, "open") + sum(disputes, "lost")
+                - terms.amount();
+        return excess <= 0 || status.equals("failed") ? List.of() : List.of(Listed.Matter.of("excess", "by", excess));
     }
 
     /** What the merchant can still give back. */
@@ -85,7 +96,7 @@ final class PaymentState {
     long returned(Terms terms) {
         return status.equals("failed")
                 ? terms.amount()
-                : Math.min(terms.amount(), sum(refunds, "succeeded") + sum(disputes, "lost"));
+                : Math.min(terms.amount(), uncaptured + sum(refunds, "succeeded") + sum(disputes, "lost"));
     }
 
     private long held(Terms terms) {

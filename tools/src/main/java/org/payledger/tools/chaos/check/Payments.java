@@ -2,18 +2,23 @@ package org.payledger.tools.chaos.check;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
 import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Operation.Capture;
+import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
 import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.Created;
 import org.payledger.tools.chaos.history.Window;
 
@@ -31,23 +36,29 @@ final class Payments {
     }
 
     private final Map<String, Known> byId = new HashMap<>();
+    private final Map<String, Charges> charged = new HashMap<>();
+    private final Set<String> inDoubt = new HashSet<>();
+    private final Rules rules;
     private final Outcomes outcomes;
     private final RefundNames names;
 
-    Payments(Collection<Exchange> exchanges, Outcomes outcomes, RefundNames names) {
+    Payments(History history, Outcomes outcomes, Listed listed) {
         this.outcomes = outcomes;
-        this.names = names;
+        rules = history.rules();
+        names = new RefundNames(history.exchanges(), outcomes);
         outcomes.byTransaction().forEach((id, outcome) -> {
             Terms terms = terms(outcome);
             if (terms != null) byId.put(id, new Known(id, terms, outcome.window(), new HashMap<>(2)));
         });
-        for (Outcome outcome : outcomes.byTransaction().values()) {
-            if (outcome.operation() instanceof Refund refund) {
-                learn(withId(refund.payment()), factOf(refund), outcome.window());
-            }
+        for (Exchange exchange : history.exchanges()) {
+            if (exchange.operation() instanceof Notify notify) learn(exchange, notify, listed);
         }
-        for (Exchange exchange : exchanges) {
-            if (exchange.operation() instanceof Notify notify) learn(namedBy(notify), notify.fact(), exchange.window());
+        for (Outcome outcome : outcomes.byTransaction().values()) {
+            if (!(outcome.operation() instanceof Refund refund)) continue;
+            Known payment = withId(refund.payment());
+            if (payment != null) payment.facts().merge(factOf(refund), outcome.window(), Window::firstOf);
+            Charges charges = charged.get(refund.payment());
+            if (charges != null) charges.add(refund, outcome.window());
         }
     }
 
@@ -64,21 +75,38 @@ final class Payments {
         return byId.values();
     }
 
+    /** Null unless the payment's charges are dated, which they must be if there may be several. */
+    @Nullable
+    Charges chargesOf(Known payment) {
+        return charged.get(payment.id());
+    }
+
+    /** Whether one copy of some fact was given up, while another may have reached the payment. */
+    boolean isInDoubt(Known payment) {
+        return inDoubt.contains(payment.id());
+    }
+
     @Nullable
     Known withId(@Nullable String id) {
         return byId.get(id);
     }
 
     @Nullable
-    Known withKey(String key) {
-        Outcome outcome = outcomes.ofKey(key);
+    Known withKey(String key, long time) {
+        Outcome outcome = outcomes.ofKey(key, time);
         boolean paid = outcome != null && outcome.reply().succeeded() && terms(outcome) != null;
         return outcome != null && paid ? withId(outcome.reply().as(Created.class).id()) : null;
     }
 
     @Nullable
-    Known namedBy(Notify notify) {
-        return notify.paymentKey() == null ? withId(notify.payment()) : withKey(notify.paymentKey());
+    Known namedBy(Notify notify, long time) {
+        return notify.paymentKey() == null ? withId(notify.payment()) : withKey(notify.paymentKey(), time);
+    }
+
+    /** A ledger that has forgotten keys doubts a fact which names one, and is for more than its payment. */
+    boolean mayBeForEarlierUse(Notify notify, Known payment, long time) {
+        return notify.paymentKey() != null && notify.fact().amount() > payment.terms().amount()
+                && rules.mayForget(Window.ANY_TIME, Math.max(time, payment.made().end()));
     }
 
     private @Nullable Terms terms(Outcome outcome) {
@@ -90,7 +118,17 @@ final class Payments {
         };
     }
 
-    private static void learn(@Nullable Known payment, Fact fact, Window window) {
-        if (payment != null) payment.facts().merge(fact, window, Window::firstOf);
+    private void learn(Exchange exchange, Notify notify, Listed listed) {
+        Known payment = namedBy(notify, exchange.sent());
+        if (payment == null || exchange.reply().status() == 404) return;
+        Window window = exchange.window();
+        if (notify.channel() instanceof Stripe stripe && stripe.created() > 0) {
+            charged.computeIfAbsent(payment.id(), _ -> new Charges(payment.terms())).add(notify, stripe, window);
+        } else if (exchange.reply().status() != 200 && listed.isUnmatched(notify)) {
+            if (rules.mustLapse(exchange.answered(), payment.made().start())) return;
+            inDoubt.add(payment.id());
+            window = new Window(window.start(), Long.MAX_VALUE);
+        }
+        payment.facts().merge(notify.fact(), window, Window::firstOf);
     }
 }

@@ -24,7 +24,8 @@ import org.payledger.tools.chaos.history.Views.Entry;
 import org.payledger.tools.chaos.history.Window;
 
 /** A refusal stands for ever, so its reason must have held at some instant between the request and its answer. */
-record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Findings findings) {
+record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingCheck endings, Lapses lapses,
+        Findings findings) {
     private static final List<String> TAKING = List.of("payment.failed", "refund.requested", "refund.succeeded",
             "dispute.opened", "dispute.lost");
 
@@ -56,8 +57,16 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
                     && outcomes.madeBy(capture.hold()) instanceof PlaceHold hold && capture.amount() > hold.amount();
             case "refund_exists", "refund_exceeds_payment" ->
                 operation instanceof Refund refund && couldRefuse(code, refund, window);
+            case "payment_not_found" -> operation instanceof Refund refund && payments.withId(refund.payment()) == null;
+            case "hold_not_found" -> (operation instanceof Capture capture && isNoHold(capture.hold()))
+                    || (operation instanceof VoidHold end && isNoHold(end.hold()));
+            case "idempotency_key_expired" -> outcomes.rules.mayLapse(window.start(), window.end());
             default -> false;
         };
+    }
+
+    private boolean isNoHold(String id) {
+        return !(outcomes.madeBy(id) instanceof PlaceHold);
     }
 
     private boolean couldLackFunds(Operation operation, Window window) {
@@ -76,7 +85,8 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
 
     private boolean couldLack(String account, long amount, Window window) {
         return !Books.mayBeNegative(account)
-                && books.during(account, window, Step::free).least() + outcomes.creditLimit(account) < amount;
+                && books.during(account, window, Step::free, lapses.unrecorded(account, window)).least()
+                        + outcomes.creditLimit(account) < amount;
     }
 
     private boolean couldRefuse(String code, Refund refund, Window window) {
@@ -88,6 +98,7 @@ record RefusalCheck(Outcomes outcomes, Payments payments, Books books, EndingChe
                             fact -> refund.refund() != null && refund.refund().equals(fact.getKey().refund())
                                     && !window.before(fact.getValue()));
         }
+        if (payments.chargesOf(payment) != null) return true;
         // The least was refundable if every fact that takes money had arrived, and none that gives it back but the certain.
         PaymentState worst = payment.stateFrom(fact -> fact.before(window));
         payment.facts().forEach((fact, sent) -> {

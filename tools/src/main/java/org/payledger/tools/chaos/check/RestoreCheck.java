@@ -1,5 +1,6 @@
 package org.payledger.tools.chaos.check;
 
+import static java.util.Objects.requireNonNull;
 import static org.payledger.tools.chaos.check.Promise.RESTORE;
 
 import java.util.Collection;
@@ -44,10 +45,11 @@ public final class RestoreCheck {
                             expected != null && expected.as(Account.class).equals(reply.as(Account.class)),
                             () -> "expected " + expected + ": " + exchange);
                 } else if (operation instanceof Operation.Keyed) {
-                    Reply expected = before != null && before.answered() < backupBegan
-                            ? before.reply()
-                            : again.putIfAbsent(operation, reply);
-                    findings.expect(RESTORE, expected == null || (reply.replayed() && reply.sameResult(expected)),
+                    boolean kept = before != null && before.answered() < backupBegan;
+                    Reply expected = kept ? requireNonNull(before).reply() : again.putIfAbsent(operation, reply);
+                    // The first answer may arrive after a replay.
+                    findings.expect(RESTORE, expected == null
+                            || ((reply.replayed() || (!kept && expected.replayed())) && reply.sameResult(expected)),
                             () -> "expected a replay of " + expected + ": " + exchange);
                 }
             }

@@ -12,6 +12,11 @@ public record Fact(String type, @Nullable String refund, @Nullable String disput
         return !equals(FAILED) && !type.equals("refund.requested");
     }
 
+    /** The id of the refund or dispute that it is about. */
+    public @Nullable String part() {
+        return refund == null ? dispute : refund;
+    }
+
     public static Fact ofRefund(String outcome, String id, long amount) {
         return new Fact("refund." + outcome, id, null, amount);
     }

@@ -13,7 +13,12 @@ import org.payledger.tools.chaos.history.Views.Transaction;
  *
  * @param feed each partition's transactions, read from the start once every write had its answer
  */
-public record History(Collection<Exchange> exchanges, Collection<Listing> listings, List<List<Transaction>> feed) {
+public record History(Collection<Exchange> exchanges, Collection<Listing> listings, List<List<Transaction>> feed,
+        Rules rules) {
+    public History(Collection<Exchange> exchanges, Collection<Listing> listings, List<List<Transaction>> feed) {
+        this(exchanges, listings, feed, Rules.DEFAULTS);
+    }
+
     /** Writes {@code exchanges.txt} and {@code feed.txt}, one line for each attempt and each transaction. */
     public void save(Path directory) throws IOException {
         try (Writer out = Files.newBufferedWriter(directory.resolve("exchanges.txt"))) {

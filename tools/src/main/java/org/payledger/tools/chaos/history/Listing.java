@@ -16,8 +16,8 @@ public sealed interface Listing {
     /** The ids of the payments that an account made or took. */
     record Payments(Window window, String account, List<String> ids) implements Listing {}
 
-    /** The open exceptions, once every write had its answer. */
-    record Exceptions(List<Views.OpenException> rows) implements Listing {}
+    /** The open and the closed exceptions, once every write had its answer. */
+    record Exceptions(Window window, List<Views.ListedException> rows) implements Listing {}
 
     /** A partition of the feed as a reader that followed it during the faults saw it, each row by its hash code. */
     record FollowedFeed(int partition, List<Integer> rows) implements Listing {}

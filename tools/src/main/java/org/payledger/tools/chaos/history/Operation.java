@@ -24,8 +24,13 @@ public sealed interface Operation {
         /** Pushed in the ledger's own format. */
         record Webhook() implements Channel {}
 
-        /** Pushed as Stripe's event about a charge of this size. */
-        record Stripe(long amount, String currency) implements Channel {}
+        /**
+         * Pushed as Stripe's event about a charge. A number that the event leaves out is 0.
+         *
+         * @param created in seconds. A payment's only charge needs none, if it is captured whole
+         */
+        record Stripe(String charge, long created, long amount, long captured, long reinstated,
+                String currency) implements Channel {}
 
         /** Never pushed: the ledger must find it in the processor's list. */
         record Listed() implements Channel {}
@@ -67,6 +72,8 @@ public sealed interface Operation {
     record ReadHold(String hold) implements Operation {}
 
     record TakeSnapshot() implements Operation {}
+
+    record CloseException(String id, String note) implements Operation {}
 
     record CreateApiKey(String secret, String role) implements Operation {
         private static final SecureRandom RANDOM = new SecureRandom();

@@ -41,7 +41,13 @@ public final class Views {
 
     public record StatementRow(String transaction, long amount, Instant time) {}
 
-    public record OpenException(String kind, String subject, String detail) {}
+    /** @param alreadyClosed only in the answer to closing it */
+    public record ListedException(String id, String kind, String subject, String detail, @Nullable String note,
+            boolean alreadyClosed) {
+        public boolean isOpen() {
+            return note == null;
+        }
+    }
 
     public record Balance(String id, String currency, long balance) {}
 }

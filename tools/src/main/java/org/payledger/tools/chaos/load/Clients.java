@@ -32,6 +32,7 @@ import org.payledger.tools.load.LoadSettings;
 public final class Clients implements AutoCloseable {
     private static final int PAYMENTS_PER_SECOND_AND_LOOP = 4000;
     private static final int PROCESSOR_STORIES_PER_SECOND = 10;
+    private static final int TANGLES_PER_SECOND = 5;
     private static final int USES_OF_KEYS_PER_SECOND = 30;
     private static final int BATCH = 500;
     private static final int READ_BACK_IN_FLIGHT = 512;
@@ -99,6 +100,8 @@ public final class Clients implements AutoCloseable {
         HttpCaller first = callers.getFirst();
         processors = new Processors(first, people, recorder, seeds.split(), list);
         pace(first, PROCESSOR_STORIES_PER_SECOND, processors::next);
+        var onLoop = new Readers(first::ask, people, recorder);
+        pace(first, TANGLES_PER_SECOND, new Tangles(first, people, onLoop, seeds.split())::next);
         // A revocation takes seconds, and must not hold up the payments that would share its connection.
         var holders = new KeyHolders(readersCaller, keylessCaller, seeds.split(), () -> running);
         readersCaller.loop().execute(holders::rotate);
@@ -151,6 +154,7 @@ public final class Clients implements AutoCloseable {
     /** Sends every key and body once more, reads every account, payment, hold and exception, and returns the whole feed. */
     public List<List<Transaction>> readBack(Duration patience) throws InterruptedException, TimeoutException {
         Set<Operation> operations = Readers.lastRequests(recorder.exchanges());
+        operations.addAll(Readers.strayNotices(recorder.exchanges()));
         Iterator<Operation> work = operations.iterator();
         for (HttpCaller caller : callers) {
             caller.loop().submit(() -> IntStream.range(0, READ_BACK_IN_FLIGHT).forEach(_ -> sendNext(caller, work)))

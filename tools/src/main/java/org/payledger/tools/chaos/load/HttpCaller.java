@@ -210,7 +210,7 @@ final class HttpCaller implements Caller {
             case Operation.ReadPayment _,Operation.ReadKey _,Operation.ReadHold _ -> false;
             // Any use of a key but a read should be refused before it reaches a shard.
             case Operation.UseApiKey _ -> false;
-            case Write _,Operation.TakeSnapshot _,Operation.ReadPage _,Operation.CreateApiKey _,Operation.RevokeApiKey _ ->
+            case Write _,Operation.TakeSnapshot _,Operation.CloseException _,Operation.ReadPage _,Operation.CreateApiKey _,Operation.RevokeApiKey _ ->
                 true;
         };
     }

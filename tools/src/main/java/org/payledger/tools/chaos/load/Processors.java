@@ -61,7 +61,7 @@ public final class Processors {
 
     /** Once the charge is known, the events of its refunds and its dispute race each other, and repeat, on any nodes. */
     private void throughStripe(Pay pay, String id) {
-        var stripe = new Channel.Stripe(pay.amount(), pay.currency());
+        var stripe = new Channel.Stripe("ch_" + id, 0, pay.amount(), pay.amount(), 0, pay.currency());
         long part = pay.amount() / 3;
         List<Fact> later = List.of(Fact.SUCCEEDED, Fact.ofRefund("succeeded", "re_1" + id, part),
                 Fact.ofRefund("succeeded", "re_2" + id, part), Fact.ofRefund("failed", "re_2" + id, part),

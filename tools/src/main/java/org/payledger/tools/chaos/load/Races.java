@@ -26,7 +26,6 @@ import org.payledger.tools.chaos.history.Operation.Reverse;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Operation.VoidHold;
 import org.payledger.tools.chaos.history.Views.Account;
-import org.payledger.tools.chaos.history.Views.Created;
 import org.payledger.tools.chaos.history.Views.Entry;
 
 /** Short stories in which requests race each other on a few nearly empty accounts. */
@@ -262,9 +261,7 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
     /** Sends the write, sometimes with a duplicate in flight, and passes on its id if it succeeds. */
     private void whenApplied(Keyed write, Consumer<String> then) {
         if (random.nextInt(3) == 0) soon(() -> caller.send(write));
-        caller.send(write, reply -> {
-            if (reply.succeeded()) then.accept(reply.as(Created.class).id());
-        });
+        caller.whenApplied(write, then);
     }
 
     private Pay payment() {
@@ -302,8 +299,7 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
             step.run();
     }
 
-    /** At once, or within a round trip, or well after it. */
     private void soon(Runnable step) {
-        caller.later(random.nextInt(new int[]{1, 10, 300}[random.nextInt(3)]), step);
+        caller.soon(random, step);
     }
 }

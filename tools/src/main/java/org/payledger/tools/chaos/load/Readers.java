@@ -15,7 +15,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Listing;
@@ -23,7 +25,7 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.history.Views.Balance;
-import org.payledger.tools.chaos.history.Views.OpenException;
+import org.payledger.tools.chaos.history.Views.ListedException;
 import org.payledger.tools.chaos.history.Views.Snapshot;
 import org.payledger.tools.chaos.history.Views.StatementRow;
 import org.payledger.tools.chaos.history.Views.Transaction;
@@ -90,6 +92,14 @@ public final class Readers {
         return operations;
     }
 
+    /** The notifications that found no payment. Sent again, they must not be listed again, or be reopened. */
+    public static Set<Operation> strayNotices(Collection<Exchange> exchanges) {
+        return exchanges.stream()
+                .filter(exchange -> exchange.operation() instanceof Operation.Notify
+                        && exchange.reply().status() == 404)
+                .map(Exchange::operation).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
     CompletableFuture<Integer> partitions() {
         return page("/v1/feed", null).thenApply(page -> page.path("partitions").asInt(0));
     }
@@ -153,10 +163,18 @@ public final class Readers {
                         .add(new Listing.Payments(new Window(start, recorder.now()), account, ids)));
     }
 
+    CompletableFuture<List<ListedException>> exceptions(boolean closed) {
+        return pages("/v1/exceptions?limit=" + fullPage + (closed ? "&status=closed" : ""))
+                .thenApply(pages -> rows(pages, ListedException.class));
+    }
+
     /** Once every write has its answer: lists old and new balances and the exceptions, and returns the whole feed. */
     public CompletableFuture<List<List<Transaction>>> everything(RandomGenerator random) {
-        return balances(random, Integer.MAX_VALUE).thenCompose(_ -> pages("/v1/exceptions?limit=" + fullPage))
-                .thenAccept(pages -> recorder.listings().add(new Listing.Exceptions(rows(pages, OpenException.class))))
+        long start = recorder.now();
+        return balances(random, Integer.MAX_VALUE).thenCompose(_ -> exceptions(false))
+                .thenCompose(open -> exceptions(true).thenAccept(closed -> recorder.listings()
+                        .add(new Listing.Exceptions(new Window(start, recorder.now()),
+                                Stream.concat(open.stream(), closed.stream()).toList()))))
                 .thenCompose(_ -> snapshot(random)).thenCompose(_ -> balances(random, 1))
                 .thenCompose(_ -> partitions()).thenCompose(this::feed);
     }

@@ -54,6 +54,8 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
             case Operation.ReadPayment read -> Request.get("/v1/payments/" + read.payment());
             case Operation.ReadKey read -> Request.get("/v1/payments?key=" + URLEncoder.encode(read.key(), UTF_8));
             case Operation.ReadHold read -> Request.get("/v1/holds/" + read.hold());
+            case Operation.CloseException close -> Request.post("/v1/exceptions/" + close.id() + "/close",
+                    JSON.writeValueAsBytes(Map.of("note", close.note())));
             case Operation.TakeSnapshot _ -> Request.post("/v1/snapshots", new byte[0]);
             case Operation.ReadPage page -> Request.get(page.path());
         };

@@ -16,13 +16,13 @@ import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.load.Request;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Facts as Stripe's signed events, for a payment with one charge that was captured whole. */
+/** Facts as Stripe's signed events. */
 record StripeWebhooks(String secret) {
     private static final String ALGORITHM = "HmacSHA256";
 
     Request of(Notify notify, Stripe charge) {
         Fact fact = notify.fact();
-        String chargeId = "ch_" + notify.payment();
+        String chargeId = charge.charge();
         String outcome = fact.type().substring(fact.type().indexOf('.') + 1);
         ObjectNode event = JSON.createObjectNode().put("id", "evt_" + notify.event()).put("object", "event")
                 .put("livemode", true);
@@ -38,11 +38,16 @@ record StripeWebhooks(String secret) {
             event.put("type", opened ? "charge.dispute.created" : "charge.dispute.closed");
             object.put("object", "dispute").put("id", fact.dispute()).put("charge", chargeId)
                     .put("amount", fact.amount()).put("status", opened ? "needs_response" : outcome);
+            if (charge.reinstated() > 0) {
+                var moves = object.putArray("balance_transactions");
+                moves.addObject().put("amount", -fact.amount());
+                moves.addObject().put("amount", charge.reinstated());
+            }
         } else {
-            event.put("type", "charge.succeeded");
-            object.put("object", "charge").put("id", chargeId).put("amount", charge.amount())
-                    .put("amount_captured", charge.amount()).put("captured", true).put("paid", true)
-                    .put("status", "succeeded");
+            event.put("type", "charge." + outcome);
+            object.put("object", "charge").put("id", chargeId).put("created", charge.created())
+                    .put("amount", charge.amount()).put("amount_captured", charge.captured())
+                    .put("captured", charge.captured() == charge.amount()).put("status", outcome);
         }
         byte[] body = JSON.writeValueAsBytes(event);
         return Request.post("/v1/notifications/stripe", body).withHeader("Stripe-Signature", signature(body));

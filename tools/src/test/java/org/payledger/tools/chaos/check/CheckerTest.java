@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.tools.chaos.check.Promise.AFFORDABLE;
 import static org.payledger.tools.chaos.check.Promise.ANSWERS;
 import static org.payledger.tools.chaos.check.Promise.DURABLE;
-import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
 import static org.payledger.tools.chaos.check.Promise.FACTS;
 import static org.payledger.tools.chaos.check.Promise.FRESH_READS;
 import static org.payledger.tools.chaos.check.Promise.HOLDS;
@@ -204,24 +203,6 @@ class CheckerTest {
     }
 
     @Test
-    void exceptionsMustFollowFromTheFacts() {
-        var excess = new Views.OpenException("excess", "pay_1", "too much");
-        var contradiction = new Views.OpenException("contradiction", "pay_1", "two amounts");
-        holds(refunded(new Story()).list(new Listing.Exceptions(List.of())));
-        breaks(EXCEPTIONS, refunded(new Story()).list(new Listing.Exceptions(List.of(excess))));
-        holds(overRefunded().list(new Listing.Exceptions(List.of(excess, contradiction))));
-        breaks(EXCEPTIONS, overRefunded().list(new Listing.Exceptions(List.of(excess))));
-        breaks(EXCEPTIONS, overRefunded().list(new Listing.Exceptions(List.of(contradiction))));
-        breaks(EXCEPTIONS, overRefunded().list(new Listing.Exceptions(List.of(excess, excess, contradiction))));
-    }
-
-    private static Story overRefunded() {
-        Fact larger = Fact.ofRefund("succeeded", "re", 601);
-        return refunded(new Story()).ask(new Notify("evt2", "pay_1", null, larger), accepted(200)).postFact(larger,
-                "ann 500, shop -450, fees:USD -50");
-    }
-
-    @Test
     void aDebtMustNotBeOverpaid() {
         breaks(NO_OVERDRAFT, new Story().post(0, "txn_8", "shortfall", entries("owed:shop -5, shop 5")).post(1, "txn_9",
                 "repayment", entries("shop -6, owed:shop 6")));
@@ -382,12 +363,12 @@ class CheckerTest {
                         entries(refunded ? "ann -500, shop 450, fees:USD 50" : "ann -600, shop 540, fees:USD 60")));
     }
 
-    private static void holds(Story story) {
+    static void holds(Story story) {
         Findings findings = story.check();
         assertThat(findings.broken()).as(findings.toString()).isEmpty();
     }
 
-    private static void breaks(Promise promise, Story story) {
+    static void breaks(Promise promise, Story story) {
         Findings findings = story.check();
         assertThat(findings.broken()).as(findings.toString()).contains(promise);
     }

@@ -1,0 +1,117 @@
+package org.payledger.tools.chaos.check;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.check.Listed.Matter;
+import org.payledger.tools.chaos.check.PaymentState.Terms;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.Refund;
+import org.payledger.tools.chaos.history.Window;
+
+/**
+ * The model of a payment that may have several charges, captured in steps, and refunds of one amount with no id. It says
+ * only where all that was sent must leave the payment, since the way there depends on the order.
+ */
+final class Charges {
+    private static final class Charge {
+        final Stripe first;
+        final Set<Fact> facts = new HashSet<>();
+        final Map<String, Long> reinstated = new HashMap<>();
+        long captured;
+
+        Charge(Stripe first) {
+            this.first = first;
+        }
+
+        boolean stands() {
+            return !facts.contains(Fact.FAILED);
+        }
+    }
+
+    private final Terms terms;
+    private final Map<String, Charge> charges = new TreeMap<>();
+    private final List<Long> requests = new ArrayList<>();
+    private final Map<Object, Window> sent = new HashMap<>();
+
+    Charges(Terms terms) {
+        this.terms = terms;
+    }
+
+    void add(Notify notify, Stripe stripe, Window window) {
+        Charge charge = charges.computeIfAbsent(stripe.charge(), _ -> new Charge(stripe));
+        Fact fact = notify.fact();
+        charge.facts.add(fact);
+        charge.captured = Math.max(charge.captured, stripe.captured());
+        if (fact.dispute() != null) charge.reinstated.merge(fact.dispute(), stripe.reinstated(), Math::max);
+        sent.merge(notify, window, Window::firstOf);
+    }
+
+    /** A refund with no id that was accepted. */
+    void add(Refund request, Window window) {
+        requests.add(request.amount());
+        sent.put(request, window);
+    }
+
+    boolean isSettledBefore(Window window) {
+        return sent.values().stream().allMatch(each -> each.before(window));
+    }
+
+    /** The oldest charge that collected the payment counts, and each of its refunds stands in for one request. */
+    PaymentState state() {
+        var state = new PaymentState();
+        List<Long> unpaired = new ArrayList<>(requests);
+        Charge bound = bound();
+        if (bound == null) {
+            if (inCurrency().anyMatch(charge -> !charge.stands())) state.join(Fact.FAILED);
+        } else {
+            state.leaveUncaptured(terms.amount() - bound.captured);
+            for (Fact fact : bound.facts) {
+                state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),
+                        fact.amount() - bound.reinstated.getOrDefault(fact.dispute(), 0L)));
+            }
+            bound.facts.stream().filter(fact -> fact.refund() != null)
+                    .collect(Collectors.toMap(Fact::refund, Fact::amount, Math::max)).values()
+                    .forEach(unpaired::remove);
+        }
+        for (int i = 0; i < unpaired.size(); i++)
+            state.join(Fact.ofRefund("requested", "request " + i, unpaired.get(i)));
+        return state;
+    }
+
+    List<Matter> matters() {
+        List<Matter> matters = new ArrayList<>(state().excess(terms));
+        charges.forEach((id, charge) -> {
+            if (!charge.first.currency().equals(terms.currency())) {
+                matters.add(Matter.of("contradiction", charge.first.currency(), id));
+            } else if (charge.stands() && !charge.equals(bound())) {
+                matters.add(Matter.of("second_charge", id, charge.captured));
+            }
+        });
+        return matters;
+    }
+
+    private Stream<Charge> inCurrency() {
+        return charges.values().stream().filter(charge -> charge.first.currency().equals(terms.currency()));
+    }
+
+    private @Nullable Charge bound() {
+        return inCurrency().filter(Charge::stands).min(Comparator.comparingLong(charge -> charge.first.created()))
+                .orElse(null);
+    }
+
+    @Override
+    public String toString() {
+        return terms + " after " + sent.keySet();
+    }
+}

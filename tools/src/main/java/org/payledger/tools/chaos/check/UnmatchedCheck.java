@@ -1,0 +1,52 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.payledger.tools.chaos.check.Listed.Matter;
+import org.payledger.tools.chaos.check.Outcomes.Outcome;
+import org.payledger.tools.chaos.check.Payments.Known;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Views.ListedException;
+
+/** A fact that reaches no payment is listed, and one that should have reached its payment is not. */
+record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed, Outcomes outcomes, Payments payments,
+        Findings findings) {
+    void run() {
+        Set<ListedException> explained = new HashSet<>();
+        for (Exchange exchange : history.exchanges()) {
+            if (!(exchange.operation() instanceof Notify notify) || exchange.reply().status() == 200) continue;
+            String key = notify.paymentKey();
+            Known payment = payments.namedBy(notify, exchange.sent());
+            if (key == null && payment != null) continue;
+            String subject = key == null ? notify.payment() : key;
+            Matter matter = Matter.about(key == null ? "unknown_payment" : "unmatched", notify.fact());
+            List<ListedException> rows = listed.about(subject).stream().filter(matter::is).toList();
+            long deadline = payment == null ? listing.window().start() : payment.made().start();
+            boolean due = exchange.reply().status() == 404
+                    || (exchange.reply().status() == 202 && history.rules().mustLapse(exchange.answered(), deadline));
+            findings.expect(EXCEPTIONS, !due || !rows.isEmpty(), () -> "never listed: " + exchange);
+            if (key == null || mayBeGivenUp(exchange, key, notify, payment)) explained.addAll(rows);
+        }
+        for (ListedException row : listing.rows()) {
+            // Healing lists what it cannot read.
+            if (payments.withId(row.subject()) != null || row.kind().equals("unfollowed")) continue;
+            findings.expect(EXCEPTIONS, explained.contains(row), () -> "nothing calls for " + row);
+        }
+    }
+
+    private boolean mayBeGivenUp(Exchange exchange, String key, Notify notify, @Nullable Known payment) {
+        if (payment != null) {
+            return history.rules().mayLapse(exchange.sent(), payment.made().end())
+                    || payments.mayBeForEarlierUse(notify, payment, exchange.answered());
+        }
+        Outcome outcome = outcomes.ofKey(key, exchange.sent());
+        return outcome != null || history.rules().mayLapse(exchange.sent(), listing.window().end());
+    }
+}

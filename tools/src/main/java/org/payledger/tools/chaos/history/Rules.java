@@ -1,0 +1,33 @@
+package org.payledger.tools.chaos.history;
+
+import java.time.Duration;
+
+/**
+ * The settings of the ledger that made a history.
+ *
+ * @param window how long a key may wait for its first execution, and an early fact for its payment
+ * @param pending how long a payment may have no fact before it is an exception
+ * @param allowance how much later than that the ledger may act, as it counts no time in which it was down
+ */
+public record Rules(Duration window, Duration retention, Duration pending, Duration allowance) {
+    public static final Rules DEFAULTS = new Rules(Duration.ofDays(1), Duration.ofDays(30), Duration.ofDays(1),
+            Duration.ofHours(1));
+
+    /** Whether the window can have passed between two of the clients' times. */
+    public boolean mayLapse(long from, long to) {
+        return to - from >= window.toNanos();
+    }
+
+    public boolean mustLapse(long from, long to) {
+        return to - from > window.plus(allowance).toNanos();
+    }
+
+    /** Whether a key that was decided in one window can have been forgotten at a time. */
+    public boolean mayForget(Window decided, long time) {
+        return time - decided.start() > retention.toNanos();
+    }
+
+    public boolean mustForget(Window decided, long time) {
+        return time - decided.end() > retention.plus(window.multipliedBy(2)).plus(allowance).toNanos();
+    }
+}

@@ -1,0 +1,115 @@
+package org.payledger.tools.chaos.check;
+
+import static org.payledger.tools.chaos.check.CheckerTest.breaks;
+import static org.payledger.tools.chaos.check.CheckerTest.holds;
+import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
+import static org.payledger.tools.chaos.check.Promise.FACTS;
+import static org.payledger.tools.chaos.check.Promise.ONE_RESULT;
+import static org.payledger.tools.chaos.check.Story.accepted;
+import static org.payledger.tools.chaos.check.Story.refused;
+import static org.payledger.tools.chaos.check.Story.shown;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.payledger.tools.chaos.history.Fact;
+import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Operation.CloseException;
+import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Views.ListedException;
+
+/** Each check of exceptions, and of what takes a day or more, is given a right history and a wrong one. */
+final class ExceptionCheckTest {
+    private static final int DAY = 86_400;
+    private static final Fact TOO_MUCH = Fact.ofRefund("succeeded", "re", 601);
+    private static final ListedException EXCESS = open("excess", "pay_1", "exceed the payment by 1");
+    private static final ListedException UNMATCHED = open("unmatched", "stray", "payment.failed");
+    private static final Notify STRAY = new Notify("evt", null, "stray", Fact.FAILED);
+
+    @Test
+    void exceptionsMustFollowFromTheFacts() {
+        holds(listing(new Story()));
+        breaks(EXCEPTIONS, listing(new Story(), EXCESS));
+        holds(listing(overRefunded(), EXCESS));
+        breaks(EXCEPTIONS, listing(overRefunded()));
+        breaks(EXCEPTIONS, listing(overRefunded(), EXCESS, EXCESS));
+        breaks(EXCEPTIONS, listing(overRefunded(), open("excess", "pay_1", "exceed the payment by 2")));
+    }
+
+    @Test
+    void theFirstNoteStandsAndHidesNoLargerExcess() {
+        Fact dispute = Fact.ofDispute("lost", "dp", 600);
+        Supplier<Story> closed = () -> overRefunded().ask(new CloseException(EXCESS.id(), "mine"),
+                shown(200, closed(EXCESS, "mine")));
+        holds(listing(closed.get(), closed(EXCESS, "mine")));
+        breaks(EXCEPTIONS, listing(closed.get(), EXCESS));
+        breaks(EXCEPTIONS, listing(overRefunded(), closed(EXCESS, "nobody's")));
+        breaks(EXCEPTIONS, listing(closed.get().ask(new CloseException(EXCESS.id(), "yours"),
+                shown(200, closed(EXCESS, "yours"))), closed(EXCESS, "yours")));
+        breaks(EXCEPTIONS, listing(closed.get().ask(new Notify("evt2", "pay_1", null, dispute), accepted(200))
+                .postFact(dispute, "ann 0"), closed(EXCESS, "mine")));
+    }
+
+    @Test
+    void aFactWithNoPaymentIsListedAfterADayAndNoSooner() {
+        Supplier<Story> parked = () -> confirmed().ask(STRAY, accepted(202));
+        holds(listing(parked.get()));
+        breaks(EXCEPTIONS, listing(parked.get(), UNMATCHED));
+        holds(listing(parked.get().pass(2 * DAY, 2 * DAY), UNMATCHED));
+        breaks(EXCEPTIONS, listing(parked.get().pass(2 * DAY, 2 * DAY)));
+        breaks(EXCEPTIONS, listing(new Story().ask(new Notify("evt", "nothing", null, Fact.FAILED),
+                refused(404, "payment_not_found"))));
+    }
+
+    @Test
+    void onlyASilentPaymentIsOverdue() {
+        ListedException overdue = open("pending_too_long", "pay_1", "no notification");
+        holds(listing(new Story().pass(2 * DAY, 2 * DAY), overdue));
+        breaks(EXCEPTIONS, listing(new Story().pass(2 * DAY, 2 * DAY)));
+        breaks(EXCEPTIONS, listing(confirmed().pass(2 * DAY, 2 * DAY), overdue));
+    }
+
+    @Test
+    void aKeyPaysAgainOnlyAfterItsRetention() {
+        IntFunction<Story> paidAgain = days -> new Story().ask(new Transfer("top", "funding:USD", "ann", 600, "USD"),
+                Story.created("trf_1")).post(0, "trf_1", "transfer", Story.entries("funding:USD -600, ann 600"))
+                .pass(days * DAY, 0).ask(Story.PAY, Story.created("pay_2"))
+                .post(0, "pay_2", "payment", Story.entries("ann -600, shop 540, fees:USD 60"));
+        holds(paidAgain.apply(31));
+        breaks(ONE_RESULT, paidAgain.apply(29));
+        breaks(ONE_RESULT, new Story().pass(33 * DAY, 0).ask(Story.PAY, Story.replayed(Story.created("pay_1"))));
+    }
+
+    @Test
+    void whatWasNotCapturedGoesBack() {
+        var captured = new Notify("evt", "pay_1", null, Fact.SUCCEEDED,
+                new Operation.Channel.Stripe("ch", 1, 600, 500, 0, "USD"));
+        holds(new Story().ask(captured, accepted(200)).postFact(Fact.SUCCEEDED, "ann 100, shop -90, fees:USD -10"));
+        breaks(FACTS, new Story().ask(captured, accepted(200)).postFact(Fact.SUCCEEDED, "ann 0"));
+    }
+
+    private static Story confirmed() {
+        return new Story().ask(new Notify("evt", "pay_1", null, Fact.SUCCEEDED), accepted(200))
+                .postFact(Fact.SUCCEEDED, "ann 0");
+    }
+
+    private static Story overRefunded() {
+        return new Story().ask(new Notify("evt", "pay_1", null, TOO_MUCH), accepted(200)).postFact(TOO_MUCH,
+                "ann 600, shop -540, fees:USD -60");
+    }
+
+    private static Story listing(Story story, ListedException... rows) {
+        return story.list(new Listing.Exceptions(story.next(), List.of(rows)));
+    }
+
+    private static ListedException open(String kind, String subject, String detail) {
+        return new ListedException("exc " + detail, kind, subject, detail, null, false);
+    }
+
+    private static ListedException closed(ListedException open, String note) {
+        return new ListedException(open.id(), open.kind(), open.subject(), open.detail(), note, false);
+    }
+}

@@ -1,0 +1,129 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.simulation.BareShards.Weather;
+
+/** One seed's life of {@link BareShards}: a storm, a calm, the plan's theme, and the model's verdict. */
+final class BareRun {
+    private static final long YEAR_MICROS = Duration.ofDays(365).toNanos() / 1000;
+
+    private final Scheduler scheduler;
+    private final Diary diary;
+    private final RandomGenerator random;
+    private final BarePlan plan;
+    private final BareShards ledger;
+    private final Traffic traffic;
+    private final Sequels sequels;
+
+    private BareRun(long seed, Scheduler scheduler, Diary diary) {
+        this.scheduler = scheduler;
+        this.diary = diary;
+        random = scheduler.random().split();
+        plan = BarePlan.draw(seed, random);
+        diary.note(plan.toString());
+        ledger = new BareShards(plan, scheduler, diary);
+        traffic = new Traffic(ledger, plan.stories());
+        sequels = new Sequels(ledger, traffic.callers, random);
+    }
+
+    /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
+    static Run.Result of(long seed, Consumer<String> log, Consumer<History> evidence) {
+        var scheduler = new Scheduler(seed);
+        return Diary.keep(seed, scheduler, log, diary -> new BareRun(seed, scheduler, diary).play(evidence));
+    }
+
+    static Run.Result of(long seed) {
+        return of(seed, _ -> {}, _ -> {});
+    }
+
+    private Run.Result play(Consumer<History> evidence) {
+        History history = traffic.history(List.of());
+        try {
+            traffic.openAccounts();
+            storm();
+            traffic.probe();
+            if (plan.theme() == BarePlan.Theme.KEYS_EXPIRE) outliveKeys();
+            if (plan.theme() == BarePlan.Theme.LONG_STOP) sequels.stopWithHoldsOpen();
+            calm(Duration.ofSeconds(1));
+            history = traffic.readEverything();
+        } finally {
+            evidence.accept(history);
+        }
+        traffic.judge(history);
+        if (plan.theme() == BarePlan.Theme.RESTORE) sequels.restore();
+        for (BareShard shard : ledger.shards) {
+            if (!shard.matchesAFollower()) throw new AssertionError("A follower makes other rows than its leader");
+            Rare.findIn(shard.commands(), diary);
+        }
+        return new Run.Result(scheduler.trace(), diary.reached, history.exchanges().size(),
+                Duration.ofNanos(scheduler.nowNanos()));
+    }
+
+    private void storm() {
+        ledger.weather = Weather.draw(random);
+        long millis = 20L << random.nextInt(8);
+        traffic.burst(plan.stories(), millis);
+        if (plan.theme() == BarePlan.Theme.HOARD) sequels.hoard(millis);
+        for (int left = random.nextInt(10); left > 0; left--)
+            within(millis, () -> disturb(true));
+        if (plan.theme() == BarePlan.Theme.DATES_JUMP) {
+            for (int left = random.nextInt(1, 4); left > 0; left--)
+                within(millis, this::jumpDates);
+        }
+        scheduler.runFor(Duration.ofMillis(millis + random.nextLong(1000)));
+        ledger.weather = Weather.CALM;
+        ledger.shards.forEach(shard -> shard.jumpMicros = 0);
+        calm(BarePlan.SETTLING);
+    }
+
+    private void outliveKeys() {
+        Duration life = Duration.of(plan.rules().keyLifeMicros(), ChronoUnit.MICROS);
+        for (int left = random.nextInt(4); left > 0; left--)
+            within(life.toMillis(), () -> disturb(false));
+        sequels.reuseKeys(life);
+        scheduler.runFor(life);
+        traffic.settle();
+        ledger.shards.forEach(BareShard::repeatSecondSteps);
+    }
+
+    private void calm(Duration time) {
+        traffic.settle();
+        ledger.demand("the moves of slots", () -> !ledger.isMovingSlots());
+        ledger.spreadMap();
+        scheduler.runFor(time);
+    }
+
+    private void disturb(boolean stormy) {
+        int number = random.nextInt(ledger.shards.size());
+        BareShard shard = ledger.shards.get(number);
+        switch (random.nextInt(5)) {
+            case 0 -> ledger.crashNode();
+            case 1 -> shard.changeLeader(random.nextLong(-200_000, 200_000), stormy && random.nextBoolean());
+            case 2 -> {
+                shard.reachable = false;
+                within(1000, () -> shard.reachable = true);
+            }
+            default -> ledger.moveSlots(number);
+        }
+    }
+
+    /** One shard's clocks or all go up to a year wrong. Where ledger time would not follow, an operator may make it. */
+    private void jumpDates() {
+        long offset = random.nextLong(-YEAR_MICROS / 4, YEAR_MICROS) / (random.nextBoolean() ? 1 : 60);
+        List<BareShard> shards = random.nextBoolean()
+                ? ledger.shards
+                : List.of(ledger.shards.get(random.nextInt(ledger.shards.size())));
+        shards.forEach(shard -> shard.jumpMicros = offset);
+        if (random.nextBoolean()) ledger.anyGateway().advanceTime(shards.getFirst().date());
+    }
+
+    private void within(long millis, Runnable step) {
+        scheduler.after(Duration.ofMillis(random.nextLong(millis)), step);
+    }
+}

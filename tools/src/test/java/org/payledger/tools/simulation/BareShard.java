@@ -1,0 +1,167 @@
+package org.payledger.tools.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.shard.Shard;
+import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.store.Store;
+import org.payledger.simulator.Machine;
+import org.payledger.simulator.Scheduler;
+
+/** A production shard on a perfect log. It commits frames in batches, and weighs the work of each entry. */
+final class BareShard {
+    /** An entry may read and write this much for each command and for each lasting change, whatever came before it. */
+    private static final long BYTES_FOR_COMMAND = 1500;
+    private static final long BYTES_FOR_CHANGE = 400;
+    private static final long BYTES_FOR_ENTRY = 2000;
+    /** Background work goes a page at a time. */
+    private static final long BYTES_FOR_PAGE = 1 << 18;
+
+    private record Pending(byte[] frame, Consumer<byte[]> reply) {}
+
+    private record Entry(long date, Stopwatch stopwatch, List<byte[]> frames) {}
+
+    boolean reachable = true;
+    /** How far the date is wrong on all of its replicas. */
+    long jumpMicros;
+
+    private final Function<Store, Shard> opener;
+    private final Scheduler scheduler;
+    private final Diary diary;
+    private final RandomGenerator random;
+    private final List<Entry> log = new ArrayList<>();
+    private List<Pending> pending = new ArrayList<>();
+    private WeighedStore store = new WeighedStore();
+    private Shard leader;
+    private long skewMicros;
+    private long run;
+
+    BareShard(Function<Store, Shard> opener, Scheduler scheduler, Diary diary) {
+        this.opener = opener;
+        this.scheduler = scheduler;
+        this.diary = diary;
+        random = scheduler.random().split();
+        leader = opener.apply(store);
+    }
+
+    void receive(ShardPort.Access access, byte[] frame, Consumer<byte[]> reply) {
+        if (!reachable) return;
+        if (access == ShardPort.Access.READ) {
+            reply.accept(leader.read(frame));
+            return;
+        }
+        FrameCheck.commands(frame);
+        if (pending.isEmpty()) scheduler.after(random.nextLong(100_000, 2_000_000), this::commit);
+        pending.add(new Pending(frame, reply));
+    }
+
+    /**
+     * The new leader has only what is stored, and its own clock. Some pending frames commit unanswered.
+     *
+     * @param stopped whether no replica ran meanwhile, so that no stopwatch saw the time pass
+     */
+    void changeLeader(long skew, boolean stopped) {
+        skewMicros = skew;
+        if (stopped) run++;
+        leader = opener.apply(store);
+        pending.removeIf(_ -> random.nextBoolean());
+        pending.replaceAll(kept -> new Pending(kept.frame, _ -> {}));
+    }
+
+    long date() {
+        return GatewayViews.micros(Machine.START) + scheduler.nowNanos() / 1000 + skewMicros + jumpMicros;
+    }
+
+    int entries() {
+        return log.size();
+    }
+
+    void restore(int entries) {
+        log.subList(entries, log.size()).clear();
+        pending.clear();
+        store = replay();
+        changeLeader(0, true);
+    }
+
+    Stream<Command> commands() {
+        return frames().flatMap(frame -> commandsIn(frame).stream());
+    }
+
+    /** Delivers every second step once more, as a node would that had been paused since. */
+    void repeatSecondSteps() {
+        frames().filter(frame -> commandsIn(frame).stream().allMatch(Command.Execute.class::isInstance)).toList()
+                .forEach(frame -> receive(ShardPort.Access.FINISH, frame, _ -> {}));
+    }
+
+    /** Whether a follower, which answers nothing and never restarts, would have made the same rows. */
+    boolean matchesAFollower() {
+        return replay().contents().equals(store.contents());
+    }
+
+    private Stream<byte[]> frames() {
+        return log.stream().flatMap(entry -> entry.frames.stream());
+    }
+
+    private WeighedStore replay() {
+        var copy = new WeighedStore();
+        Shard follower = opener.apply(copy);
+        log.forEach(entry -> apply(follower, entry, false));
+        return copy;
+    }
+
+    private void commit() {
+        List<Pending> batch = pending;
+        pending = new ArrayList<>();
+        var entry = new Entry(date(), new Stopwatch(run, scheduler.nowNanos() / 1000),
+                batch.stream().map(Pending::frame).toList());
+        log.add(entry);
+        store.bytes = 0;
+        store.changes = 0;
+        List<byte[]> replies = apply(leader, entry, true);
+        if (store.bytes > BYTES_FOR_ENTRY) weigh(entry);
+        for (int i = 0; i < replies.size(); i++)
+            batch.get(i).reply.accept(replies.get(i));
+    }
+
+    private void weigh(Entry entry) {
+        List<Command> commands = entry.frames.stream().flatMap(frame -> commandsIn(frame).stream()).toList();
+        long carried = entry.frames.stream().mapToLong(frame -> frame.length).sum();
+        long allowed = BYTES_FOR_ENTRY + commands.stream().mapToLong(BareShard::bytesFor).sum()
+                + store.changes * BYTES_FOR_CHANGE
+                + 10 * carried;
+        diary.require(store.bytes <= allowed, "An entry's work does not grow with history",
+                () -> store.bytes + " bytes for " + store.changes + " changes by " + commands);
+    }
+
+    private static long bytesFor(Command command) {
+        boolean paged = command instanceof Command.Pack || command instanceof Command.EndMove
+                || command instanceof Command.FlagOverdue;
+        return paged ? BYTES_FOR_PAGE : BYTES_FOR_COMMAND;
+    }
+
+    private static List<byte[]> apply(Shard shard, Entry entry, boolean reply) {
+        shard.begin(RuleVersion.LATEST, entry.date, entry.stopwatch, 0);
+        List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, reply)).toList();
+        shard.end();
+        return replies;
+    }
+
+    private static List<Command> commandsIn(byte[] frame) {
+        var in = new Decoder(frame);
+        Frames.open(in);
+        List<Command> commands = new ArrayList<>();
+        while (in.hasMore())
+            commands.add(Frames.COMMANDS.read(in));
+        return commands;
+    }
+}

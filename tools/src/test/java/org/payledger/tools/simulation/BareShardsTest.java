@@ -1,0 +1,24 @@
+package org.payledger.tools.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A quick share of the seeds. {@link Seeds} runs more. */
+final class BareShardsTest {
+    @Test
+    void keepsEveryPromiseAndReachesEveryRareState() {
+        List<Run.Result> results = LongStream.range(0, 200).parallel().mapToObj(BareRun::of).toList();
+        // About one seed in 200 redirects a claim, so that is left to longer runs.
+        assertThat(results.stream().flatMap(result -> result.reached().stream()))
+                .containsAll(Rare.OF_BARE_SHARDS.stream().filter(state -> state != Rare.CLAIM_REDIRECTED).toList());
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 0; seed < 8; seed++)
+            assertThat(BareRun.of(seed)).isEqualTo(BareRun.of(seed));
+    }
+}

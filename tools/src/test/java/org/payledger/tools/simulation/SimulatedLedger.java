@@ -1,0 +1,37 @@
+package org.payledger.tools.simulation;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.Rules;
+import org.payledger.tools.chaos.load.Population;
+
+/** What callers need of a simulation, whether it has {@link WholeNodes} or {@link BareShards}. */
+interface SimulatedLedger {
+    Scheduler scheduler();
+
+    Diary diary();
+
+    Population people();
+
+    Rules rules();
+
+    /** How many shards the ledger began with. */
+    int shards();
+
+    List<Integer> nodes();
+
+    /** Runs a task with one of a node's gateways, or returns false if the node is down. */
+    boolean enter(int node, RandomGenerator random, Consumer<Gateway> task);
+
+    /** Runs the simulation until something holds that must come about once the faults have stopped. */
+    void demand(String what, BooleanSupplier done);
+
+    boolean isMovingSlots();
+
+    /** Whether an operator has given up acknowledged writes, which no caller will send again. */
+    boolean hasLostWrites();
+}
