@@ -51,3 +51,13 @@ Three things differ from the design that we started with:
   fault run, and was wrong: if the home moves during a gather, the new home's repayment is in the debits while the old home's
   count of repayments is stale, so the bound is too low and a refusal false. A review showed that with a scripted race, and the
   change was reverted. The true causes, and a sound form of that bound, are in [backlog](backlog.md).
+
+## Gathering while a shard is down
+
+A gather failed if any part did, so with one shard of eight down, every payout beyond its home's own rights failed. Rights are counters,
+so any subset of the yields is safe to bring home. Only a refusal needs every part.
+
+Going on as soon as there is enough was the first idea. It would leave rights on their way from every later part in a healthy cluster, and
+a payout that needs a slow shard would never wait for it. So a first gather waits 250 ms for all parts, and then goes on if it can fund
+one of its debits. A second waits for each part to answer or fail, and fails if it funds none. It must fail rather than come back empty,
+or a refund would count two futile gathers and borrow money that the account has.

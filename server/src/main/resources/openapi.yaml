@@ -492,6 +492,10 @@ paths:
       summary: List the matters that need an operator, oldest first
       parameters:
         - {name: status, in: query, schema: {enum: [open, closed], default: open}}
+        - name: partial
+          in: query
+          description: Leave out the shards that do not answer, in place of answering 503.
+          schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -505,6 +509,10 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Exception'}}
                   next_cursor: {$ref: '#/components/schemas/NextCursor'}
+                  missing_shards:
+                    description: With `partial`, the shards whose exceptions this page may lack. Later pages do not go back for them.
+                    type: array
+                    items: {type: integer}
         default: {$ref: '#/components/responses/Problem'}
   /v1/exceptions/{id}/close:
     post:

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Dispatcher.Write;
 import org.payledger.client.model.Account;
@@ -264,6 +265,20 @@ public final class LedgerClient {
 
     public Pages<ExceptionCase> closedExceptions() {
         return list(Query.of("/v1/exceptions").with("status", "closed"), ExceptionCase.class);
+    }
+
+    /**
+     * The open or the closed exceptions of the shards that answer.
+     *
+     * @param missingShard is told each shard whose exceptions a page may lack, as that page is fetched
+     */
+    public Pages<ExceptionCase> reachableExceptions(boolean open, IntConsumer missingShard) {
+        Query query = Query.of("/v1/exceptions").with("status", open ? "open" : "closed").with("partial", true);
+        return new Pages<>(cursor -> {
+            JsonNode json = readPage(query, cursor);
+            json.path("missing_shards").forEach(shard -> missingShard.accept(shard.asInt()));
+            return page(json, ExceptionCase.class);
+        });
     }
 
     /** Closes an exception, and returns it. If it was already closed, it keeps its first note, and not this one. */

@@ -10,6 +10,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,17 @@ class ReadsTest {
                     large);
             assertThat(node.asked.get(1).target())
                     .isEqualTo("/v1/balances?as_of=1970-01-01T00:00:00.000000Z&limit=1000&cursor=a%2Bb");
+        }
+    }
+
+    @Test
+    void aPartialListNamesTheShardsThatItLacks() throws IOException {
+        try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, 200,
+                "{\"data\":[],\"next_cursor\":null,\"missing_shards\":[2,5]}"))) {
+            List<Integer> missing = new ArrayList<>();
+            assertThat(client(node).reachableExceptions(true, missing::add).stream()).isEmpty();
+            assertThat(missing).containsExactly(2, 5);
+            assertThat(node.asked.get(0).target()).startsWith("/v1/exceptions?status=open&partial=true&");
         }
     }
 

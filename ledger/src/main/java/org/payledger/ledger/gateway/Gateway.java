@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -262,7 +263,13 @@ public final class Gateway {
     }
 
     public CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit) {
-        return Futures.attempt(() -> listings.anomalies(open, cursor, limit));
+        return Futures.attempt(() -> listings.anomalies(open, cursor, limit, null));
+    }
+
+    /** Like {@link #anomalies}, but a shard that does not answer is named to {@code skipped} and left out of the page. */
+    public CompletableFuture<Page<Anomaly.Listed>> reachableAnomalies(boolean open, @Nullable String cursor, int limit,
+            IntConsumer skipped) {
+        return Futures.attempt(() -> listings.anomalies(open, cursor, limit, skipped));
     }
 
     public CompletableFuture<Optional<Anomaly.Listed>> closeAnomaly(String id, String note) {

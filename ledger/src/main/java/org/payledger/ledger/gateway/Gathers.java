@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
@@ -22,10 +23,13 @@ import org.payledger.ledger.protocol.Reply;
 /**
  * Collects rights from an account's span for its home, and bounds what the account has if they fall short. An account
  * has one gather at a time here, and all the debits that came before it began share it. So a backlog of debits visits
- * the span no more often than one debit does.
+ * the span no more often than one debit does. A part that is down holds up only the debits that need it, though nothing
+ * can be refused without it.
  */
 final class Gathers {
     private static final int LONGEST_REST_LOG2 = 11;
+    /** After this long, a first gather that has enough for one of its debits goes on without the parts that are silent. */
+    private static final long PATIENCE_MILLIS = 250;
 
     /** One gather, and what its debits need together. */
     private static final class Round {
@@ -34,10 +38,12 @@ final class Gathers {
         /** The links as they were a gather ago. A grant in them that is still on its way counts as lost. */
         List<Link> overdue = List.of();
         Exact missing = Exact.ZERO;
+        Exact leastMissing;
         boolean forDebit;
         boolean repeated;
 
-        Round(HomeView home) {
+        Round(HomeView home, Exact missing) {
+            leastMissing = missing;
             this.home = home;
         }
 
@@ -79,9 +85,10 @@ final class Gathers {
 
     /** @param before the home as this request saw it at its last gather, if it has had one */
     CompletableFuture<List<Aid>> gather(Need need, HomeView home, @Nullable HomeView before) {
-        Round round = waiting.computeIfAbsent(home.id(), _ -> new Round(home));
+        Round round = waiting.computeIfAbsent(home.id(), _ -> new Round(home, need.missing()));
         round.home = home;
         round.missing = round.missing.add(need.missing());
+        round.leastMissing = round.leastMissing.min(need.missing());
         round.forDebit |= need.debit() > 0;
         round.repeated |= before != null;
         // A repayment gathers only once, so it cannot wait to see whether a grant arrives.
@@ -110,26 +117,69 @@ final class Gathers {
     }
 
     private CompletableFuture<List<Aid>> collect(Round round, Series series) {
-        String id = round.home.id();
-        return Futures.all(round.home.activeLinks(), link -> calls
-                .writeUntilDone(link.shard(), new Command.Gather(id, round.countersFor(link.shard()), round.missing))
-                .thenApply(Reply.Part.class::cast))
-                .thenApply(parts -> SpanView.of(round.home, parts))
-                .thenCompose(first -> {
-                    series.saw(first, round.repeated);
-                    List<Aid> aids = new ArrayList<>();
-                    Exact collected = Exact.ZERO;
-                    for (SpanView.Visited visited : first.parts()) {
-                        aids.add(new Aid.Yield(id, visited.link().shard(), visited.counters()));
-                        collected = collected.add(visited.link().counters().dueFrom(visited.counters()));
-                    }
-                    // What seemed enough before may have come from the very part that is asking.
-                    boolean enough = !round.repeated && collected.compareTo(round.missing) >= 0;
-                    if (enough || !round.forDebit) return completedFuture(aids);
-                    return spans.read(id).thenApply(second -> {
-                        aids.add(new Aid.Bound(id, second.orElseThrow().spendableAtMost(first)));
-                        return aids;
+        Yields yields = new Yields(round);
+        if (!round.repeated) calls.after(PATIENCE_MILLIS, yields::losePatience);
+        Futures.all(round.home.activeLinks(), yields::ask).whenComplete(yields::end);
+        return yields.whole.thenCompose(parts -> {
+            List<Aid> aids = new ArrayList<>(yields.aids);
+            if (parts.isEmpty()) return completedFuture(aids);
+            SpanView first = SpanView.of(round.home, parts.get());
+            series.saw(first, round.repeated);
+            // What seemed enough before may have come from the very part that is asking.
+            boolean enough = !round.repeated && yields.collected.compareTo(round.missing) >= 0;
+            if (enough || !round.forDebit) return completedFuture(aids);
+            return spans.read(round.home.id()).thenApply(second -> {
+                aids.add(new Aid.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
+                return aids;
+            });
+        });
+    }
+
+    /** What the parts have given in one gather so far. */
+    private final class Yields {
+        /** Every active part, or empty if the gather goes on without some. */
+        final CompletableFuture<Optional<List<Reply.Part>>> whole = new CompletableFuture<>();
+        final List<Aid> aids = new ArrayList<>();
+        Exact collected = Exact.ZERO;
+        private final Round round;
+        private boolean impatient;
+
+        Yields(Round round) {
+            this.round = round;
+        }
+
+        CompletableFuture<Reply.Part> ask(Link link) {
+            String id = round.home.id();
+            return calls
+                    .writeUntilDone(link.shard(),
+                            new Command.Gather(id, round.countersFor(link.shard()), round.missing))
+                    .thenApply(reply -> {
+                        Reply.Part part = (Reply.Part) reply;
+                        aids.add(new Aid.Yield(id, link.shard(), part.counters()));
+                        collected = collected.add(link.counters().dueFrom(part.counters()));
+                        if (impatient && fundsADebit()) whole.complete(Optional.empty());
+                        return part;
                     });
-                });
+        }
+
+        void losePatience() {
+            impatient = true;
+            if (fundsADebit()) whole.complete(Optional.empty());
+        }
+
+        /** A first gather always has a second, since only that takes back the grants that were lost. */
+        void end(List<Reply.Part> parts, @Nullable Throwable failure) {
+            if (failure == null) {
+                whole.complete(Optional.of(parts));
+            } else if (fundsADebit() || !round.repeated) {
+                whole.complete(Optional.empty());
+            } else {
+                whole.completeExceptionally(failure);
+            }
+        }
+
+        private boolean fundsADebit() {
+            return collected.compareTo(round.leastMissing) >= 0;
+        }
     }
 }

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Anomaly;
@@ -44,12 +45,13 @@ final class Listings {
         });
     }
 
-    CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit) {
+    CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit,
+            @Nullable IntConsumer skipped) {
         Anomaly.Rank start = cursor == null ? Anomaly.Rank.BEFORE_ALL : Cursors.parse(Anomaly.Rank.class, cursor);
         Cursors.check(start.created() >= 0);
         return new Merge<Anomaly.Listed>(
                 (shard, last, count) -> anomalies(shard,
-                        new Query.Anomalies(open, last == null ? start : last.rank(), count)),
+                        new Query.Anomalies(open, last == null ? start : last.rank(), count), skipped),
                 Comparator.comparing(Anomaly.Listed::rank, Anomaly.Rank.ORDER), _ -> true,
                 last -> Cursors.format(Anomaly.Rank.class, last.rank()), limit)
                 .page(IntStream.range(0, calls.shards()).boxed().toList()).thenApply(Listings::shortened);
@@ -77,8 +79,15 @@ final class Listings {
         return page;
     }
 
-    private CompletableFuture<Merge.Slice<Anomaly.Listed>> anomalies(int shard, Query.Anomalies query) {
+    private CompletableFuture<Merge.Slice<Anomaly.Listed>> anomalies(int shard, Query.Anomalies query,
+            @Nullable IntConsumer skipped) {
         return calls.read(shard, query).thenApply(Reply.AnomalyPage.class::cast)
-                .thenApply(page -> new Merge.Slice<>(shard, page.anomalies(), page.full()));
+                .thenApply(page -> new Merge.Slice<>(shard, page.anomalies(), page.full()))
+                .exceptionallyCompose(failure -> {
+                    if (skipped == null || !(failure instanceof Unavailable))
+                        return CompletableFuture.failedFuture(failure);
+                    skipped.accept(shard);
+                    return completedFuture(new Merge.Slice<>(shard, List.of(), false));
+                });
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Checks;
@@ -13,6 +14,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.protocol.Command;
 
 final class SplitAccountsTest extends LedgerScript {
     private final String shop = merchant(0);
@@ -35,6 +37,42 @@ final class SplitAccountsTest extends LedgerScript {
         assertThatThrownBy(() -> submit(keyOn(0), transfer(shop, "funding:USD", 1000))).isInstanceOf(Unavailable.class);
         world.setReachable(3, true);
         assertThat(submit(keyOn(0), transfer(shop, "funding:USD", 1000))).isInstanceOf(Outcome.Applied.class);
+    }
+
+    @Test
+    void payoutsThatTheLiveShardsCanFundSucceedBesideOneThatTheyCannot() {
+        customers.forEach(customer -> applied(payment(customer, shop, 250, 0)));
+        world.setReachable(3, false);
+        CompletableFuture<Outcome<Recorded>> large = gateway.submit("{" + shop + "}0",
+                transfer(shop, "funding:USD", 800));
+        assertThat(submit("{" + shop + "}1", transfer(shop, "funding:USD", 600))).isInstanceOf(Outcome.Applied.class);
+        assertThatThrownBy(() -> world.await(large)).isInstanceOf(Unavailable.class);
+        assertThat(submit("{" + shop + "}2", transfer(shop, "funding:USD", 150))).isInstanceOf(Outcome.Applied.class);
+        assertThatThrownBy(() -> submit("{" + shop + "}3", transfer(shop, "funding:USD", 1)))
+                .isInstanceOf(Unavailable.class);
+        assertThatThrownBy(() -> balance(shop)).isInstanceOf(Unavailable.class);
+        world.setReachable(3, true);
+        assertThat(balance(shop)).isEqualTo(250);
+    }
+
+    @Test
+    void aPayoutDoesNotWaitForASilentShardThatItDoesNotNeed() {
+        customers.forEach(customer -> applied(payment(customer, shop, 250, 0)));
+        HoldingPort port = new HoldingPort(world.newPort());
+        port.hold(3, Command.Gather.class::isInstance);
+        assertThat(world.await(new Gateway(port, LedgerRules.defaults(1), world::map).submit(keyOn(0),
+                transfer(shop, "funding:USD", 750)))).isInstanceOf(Outcome.Applied.class);
+        assertThat(balance(shop)).isEqualTo(250);
+    }
+
+    @Test
+    void aRefundBorrowsNothingBecauseAShardIsDown() {
+        Recorded paid = applied(payment(customers.get(1), shop, 250, 0));
+        applied(transfer(shop, "funding:USD", 250));
+        applied(payment(customers.get(3), shop, 250, 0));
+        world.setReachable(3, false);
+        assertThatThrownBy(() -> notify(paid, Fact.Type.REFUND_SUCCEEDED, "r", 50)).isInstanceOf(Unavailable.class);
+        assertThat(balance("owed:" + shop)).isZero();
     }
 
     @Test

@@ -1,6 +1,8 @@
 package org.payledger.server.api;
 
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.server.http.Permission;
@@ -23,15 +25,34 @@ final class ExceptionRoutes {
     }
 
     private static CompletableFuture<Response> list(Request request) {
-        Query query = request.query("status", "cursor", "limit");
+        Query query = request.query("status", "partial", "cursor", "limit");
         boolean open = switch (Objects.requireNonNullElse(query.get("status"), "open")) {
             case "open" -> true;
             case "closed" -> false;
             default -> throw Problem.invalid("'status' must be open or closed");
         };
         Paging paging = Paging.of(query);
-        return request.gateway().anomalies(open, paging.cursor(), paging.limit())
-                .thenApply(page -> Paging.response(page, (json, listed) -> fields(json, listed).writeEndObject()));
+        return switch (Objects.requireNonNullElse(query.get("partial"), "false")) {
+            case "false" -> request.gateway().anomalies(open, paging.cursor(), paging.limit())
+                    .thenApply(page -> Paging.response(page, ExceptionRoutes::row));
+            case "true" -> listReachable(request, open, paging);
+            default -> throw Problem.invalid("'partial' must be true or false");
+        };
+    }
+
+    private static CompletableFuture<Response> listReachable(Request request, boolean open, Paging paging) {
+        Set<Integer> missing = new TreeSet<>();
+        return request.gateway().reachableAnomalies(open, paging.cursor(), paging.limit(), missing::add)
+                .thenApply(page -> Response.json(200, json -> {
+                    Paging.write(json.writeStartObject(), page, ExceptionRoutes::row)
+                            .writeArrayPropertyStart("missing_shards");
+                    missing.forEach(shard -> json.writeNumber(shard.intValue()));
+                    json.writeEndArray().writeEndObject();
+                }));
+    }
+
+    private static void row(JsonGenerator json, Anomaly.Listed listed) {
+        fields(json, listed).writeEndObject();
     }
 
     private static CompletableFuture<Response> close(Request request) {

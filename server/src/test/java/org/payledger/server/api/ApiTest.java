@@ -255,6 +255,22 @@ class ApiTest {
     }
 
     @Test
+    void theListOfExceptionsIsPartialOnlyIfTheCallerAsks() {
+        for (int i = 10; i < 30; i++) {
+            node.signed("/v1/notifications",
+                    "{'id':'n','type':'payment.succeeded','payment':'pay_" + Integer.toString(i).repeat(16) + "'}");
+        }
+        List<String> all = allPages("/v1/exceptions?status=open", "/id");
+        assertThat(node.get("/v1/exceptions?partial=true").json().required("missing_shards")).isEmpty();
+        ledger.down().add(1);
+        assertRefused(node.get("/v1/exceptions"), 503, "unavailable");
+        assertThat(node.get("/v1/exceptions?partial=true").json().required("missing_shards")).hasToString("[1]");
+        List<String> reachable = all.stream().filter(id -> !id.startsWith("exc_0001")).toList();
+        assertThat(allPages("/v1/exceptions?partial=true", "/id")).isEqualTo(reachable).isNotEmpty().isNotEqualTo(all);
+        assertRefused(node.get("/v1/exceptions?partial=1"), 400, "invalid_request");
+    }
+
+    @Test
     void anUnknownOutcomeIsRetryableAndCounted() {
         ledger.down().addAll(List.of(0, 1, 2));
         Answer unknown = node.pay("k", 10);

@@ -3,8 +3,11 @@ package org.payledger.tools.lookup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.model.ExceptionCase;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
@@ -18,6 +21,9 @@ import picocli.CommandLine.Option;
 public final class ExceptionsCommand implements Runnable {
     @Option(names = "--closed", description = "List the closed ones instead of the open ones.")
     private boolean closed;
+
+    @Option(names = "--partial", description = "Leave out the shards that do not answer, and name them on standard error.")
+    private boolean partial;
 
     @Option(names = "--close", paramLabel = "ID", description = "Close this one. It needs --note.")
     private @Nullable String close;
@@ -46,8 +52,15 @@ public final class ExceptionsCommand implements Runnable {
     }
 
     private void list(LedgerClient client) {
+        Set<Integer> missing = new TreeSet<>();
+        Iterable<ExceptionCase> cases = partial
+                ? client.reachableExceptions(!closed, missing::add)
+                : closed ? client.closedExceptions() : client.openExceptions();
         output.list(List.of("created", "id", "kind", "subject", closed ? "note" : "detail"),
-                closed ? client.closedExceptions() : client.openExceptions(), one -> List.of(one.created(), one.id(),
+                cases, one -> List.of(one.created(), one.id(),
                         one.kind(), one.subject(), Objects.requireNonNullElse(one.note(), one.detail())));
+        if (missing.isEmpty()) return;
+        output.err().println("This list is partial: shards " + missing + " did not answer.");
+        output.err().flush();
     }
 }

@@ -151,7 +151,8 @@ record CommandsTest(TestCluster cluster) {
     void closingAnExceptionAgainShowsTheFirstNote() {
         String payment = "pay_" + "7".repeat(32);
         cluster.client().build().report(Notification.succeeded("lost", payment)).join();
-        String id = json("exceptions").valueStream().filter(one -> one.toString().contains(payment)).findFirst()
+        String id = json("exceptions --partial").valueStream().filter(one -> one.toString().contains(payment))
+                .findFirst()
                 .orElseThrow().get("id").asString();
         run("exceptions --close " + id + " --note first");
         run("exceptions --close " + id + " --note first");
