@@ -5,18 +5,22 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.payledger.runtime.Loops;
 
 /** Starts a node's loops and their workers, and stops them. */
 public final class NettyLoops implements AutoCloseable {
     private final WorkerPools pools;
     private final List<NettyLoop> all = new ArrayList<>();
-    private final EventLoopGroup group;
+    private final EventLoopGroup forReplicas;
+    private final EventLoopGroup forCallers;
 
     /** @param perWrite what each write to a peer takes from its loop's {@link PacketBudget} */
     public NettyLoops(int count, Duration perWrite) {
@@ -25,14 +29,11 @@ public final class NettyLoops implements AutoCloseable {
 
     NettyLoops(int count, Duration perWrite, WorkerPools pools) {
         this.pools = pools;
-        group = new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
-            @Override
-            protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {
-                all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools,
-                        new PacketBudget(perWrite, System.nanoTime())));
-                return all.getLast().eventLoop();
-            }
-        };
+        int apart = Loops.onlyForCallers(count);
+        forReplicas = newGroup(count - apart, () -> new PacketBudget(perWrite, true, System.nanoTime()));
+        forCallers = apart == 0
+                ? forReplicas
+                : newGroup(apart, () -> new PacketBudget(perWrite, false, System.nanoTime()));
         all.forEach(NettyLoop::start);
     }
 
@@ -40,9 +41,9 @@ public final class NettyLoops implements AutoCloseable {
         return new Loops(all);
     }
 
-    /** The same loops, for Netty to spread connections over. */
-    public EventLoopGroup group() {
-        return group;
+    /** The loops that serve callers, for Netty to spread their connections over. */
+    public EventLoopGroup forCallers() {
+        return forCallers;
     }
 
     List<NettyLoop> all() {
@@ -51,7 +52,18 @@ public final class NettyLoops implements AutoCloseable {
 
     @Override
     public void close() {
-        group.shutdownGracefully(0, 500, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+        Stream.of(forReplicas, forCallers).map(group -> group.shutdownGracefully(0, 500, TimeUnit.MILLISECONDS))
+                .toList().forEach(Future::awaitUninterruptibly);
         pools.close();
+    }
+
+    private EventLoopGroup newGroup(int count, Supplier<PacketBudget> budgets) {
+        return new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {
+                all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools, budgets.get()));
+                return all.getLast().eventLoop();
+            }
+        };
     }
 }

@@ -70,7 +70,8 @@ public final class NettySockets implements Sockets {
      * Accepts peers on an address until the loops stop. Returns the port, which is of interest if the address gave 0.
      */
     public int listen(InetSocketAddress address, Acceptor acceptor) throws IOException {
-        var bound = new ServerBootstrap().group(loops.group()).channel(NioServerSocketChannel.class)
+        var bound = new ServerBootstrap().group(loops.all().getFirst().eventLoop())
+                .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true).childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

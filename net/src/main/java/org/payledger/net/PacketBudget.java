@@ -16,15 +16,18 @@ final class PacketBudget {
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(15).toNanos();
 
     private final long writeNanos;
+    private final long loopbackNanos;
     private long paidUntilNanos;
 
-    PacketBudget(Duration perWrite, long nowNanos) {
+    /** @param replicates whether the loop runs replicas. One that only serves callers gains more from longer turns */
+    PacketBudget(Duration perWrite, boolean replicates, long nowNanos) {
         writeNanos = perWrite.toNanos();
+        loopbackNanos = replicates ? writeNanos / LOOPBACK_DISCOUNT : writeNanos;
         paidUntilNanos = nowNanos;
     }
 
     void spendOnPeer(boolean loopback, long nowNanos) {
-        spend(loopback ? writeNanos / LOOPBACK_DISCOUNT : writeNanos, nowNanos);
+        spend(loopback ? loopbackNanos : writeNanos, nowNanos);
     }
 
     void spendOnDisk(long nowNanos) {

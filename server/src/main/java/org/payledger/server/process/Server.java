@@ -134,7 +134,7 @@ public final class Server implements AutoCloseable {
         warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
                 () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
 
-        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.group(), loops.group(),
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(), loops.forCallers(),
                 NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),

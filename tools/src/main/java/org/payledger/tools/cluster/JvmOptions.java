@@ -30,12 +30,6 @@ public final class JvmOptions {
             -XX:FreqInlineSize=120
             -XX:InlineSmallCode=1000
             """;
-    private static final String MANY = """
-            # Many cores keep a pause short, and a large young generation makes it rare.
-            -XX:NewRatio=2
-            -XX:MaxTenuringThreshold=1
-            """;
-
     private JvmOptions() {}
 
     /** For the nodes of a new cluster, which share this machine if they are on loopback. */
@@ -58,11 +52,20 @@ public final class JvmOptions {
         long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 8192);
         int cores = Math.ceilDiv(CORES, nodes);
-        return COMMON + (cores < MANY_CORES ? FEW : MANY) + String.format(Locale.ROOT, """
-                -XX:ActiveProcessorCount=%d
-                -Xms%dm
-                -Xmx%dm
-                """, cores, heapMb, heapMb);
+        return COMMON + (cores < MANY_CORES ? FEW : many(heapMb))
+                + String.format(Locale.ROOT, """
+                        -XX:ActiveProcessorCount=%d
+                        -Xms%dm
+                        -Xmx%dm
+                        """, cores, heapMb, heapMb);
+    }
+
+    private static String many(long heapMb) {
+        return String.format(Locale.ROOT, """
+                # A larger young generation keeps touching fresh memory, which lengthens a virtual machine's pauses.
+                -Xmn%dm
+                -XX:MaxTenuringThreshold=1
+                """, Math.min(heapMb / 3, 512));
     }
 
     /** Every node leads as many shards. More would thin the batches, and fewer would leave cores idle. */
