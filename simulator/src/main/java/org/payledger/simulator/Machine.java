@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.runtime.Loop.Workers;
 import org.payledger.simulator.disk.SimulatedDisk;
@@ -29,6 +30,7 @@ public final class Machine {
     private long turnNanos = Duration.ofMillis(1).toNanos() / 4;
     private long diskNanos = Duration.ofMillis(1).toNanos() / 2;
     private boolean diskHangs;
+    private boolean working;
     private boolean stumbles;
     /** The monotonic clock has been read as this time already, and stands until the others reach it. */
     private long busyUntilNanos;
@@ -126,6 +128,11 @@ public final class Machine {
         awaitingDisk.clear();
     }
 
+    /** Whether the running code is one of its process's workers. */
+    public boolean isWorking() {
+        return working;
+    }
+
     public long wallMicros() {
         return START_MICROS + scheduler.nowNanos() / 1000 + clockErrorMicros;
     }
@@ -149,6 +156,15 @@ public final class Machine {
 
     long workNanos(Workers workers) {
         return Scheduler.around(workers == Workers.URGENT ? diskNanos / 2 : 4 * diskNanos, scheduler.random());
+    }
+
+    <T> T work(Callable<T> work) throws Exception {
+        working = true;
+        try {
+            return work.call();
+        } finally {
+            working = false;
+        }
     }
 
     void whenDiskAnswers(Runnable work) {

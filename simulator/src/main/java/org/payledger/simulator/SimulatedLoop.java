@@ -90,9 +90,9 @@ final class SimulatedLoop implements Loop {
         return random;
     }
 
-    private static <T> Runnable perform(Callable<T> work, CompletableFuture<T> result) {
+    private <T> Runnable perform(Callable<T> work, CompletableFuture<T> result) {
         try {
-            T value = work.call();
+            T value = machine.work(work);
             return () -> result.complete(value);
         } catch (Exception | Crash failure) {
             return () -> result.completeExceptionally(failure);

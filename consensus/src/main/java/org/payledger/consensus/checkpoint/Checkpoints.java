@@ -148,10 +148,11 @@ public record Checkpoints(Path directory) {
         }
     }
 
-    /** The directories of files here, whatever state they are in. */
+    /** The directories of files here, whatever state they are in. A draft's files may not be synced, and are left out. */
     List<Path> allFiles() throws IOException {
         if (!Files.isDirectory(directory)) return List.of();
-        return Disk.list(directory).stream().map(checkpoint -> checkpoint.resolve(FILES)).filter(Files::isDirectory)
+        return Disk.list(directory).stream().filter(found -> !found.getFileName().toString().startsWith(DRAFT))
+                .map(checkpoint -> checkpoint.resolve(FILES)).filter(Files::isDirectory)
                 .toList();
     }
 
@@ -161,8 +162,6 @@ public record Checkpoints(Path directory) {
             for (Path folder : paths.filter(Files::isDirectory).sorted().toList())
                 Disk.sync(folder);
         }
-        // An earlier run may have made the directory, and stopped before it synced its name.
-        Disk.sync(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
         FORMAT.write(staged.resolve(MANIFEST), manifest.encode());
         Files.move(staged, directoryOf(manifest.index()), StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(directory);

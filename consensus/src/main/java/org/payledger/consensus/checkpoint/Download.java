@@ -59,7 +59,7 @@ public final class Download {
             if (holder == null) {
                 missing.add(i);
             } else {
-                Disk.sync(Files.createLink(target, holder.resolve(file.name())));
+                Files.createLink(target, holder.resolve(file.name()));
                 checked.add(file);
             }
         }

@@ -57,7 +57,7 @@ public final class Log implements Closeable {
         fromEarlierRelease = scan.version < Batch.VERSION;
     }
 
-    /** Makes a log where there is none, all at once. The entries are committed. */
+    /** Makes a log where there is none, all at once. The entries are committed. Whoever opens it syncs its name. */
     public static void create(Path directory, Change.Start identity, List<Entry> entries) throws IOException {
         Path draft = directory.resolveSibling(directory.getFileName() + ".draft");
         Disk.deleteTree(draft);
@@ -72,7 +72,7 @@ public final class Log implements Closeable {
             log.write(List.of());
         }
         Files.move(draft, directory, StandardCopyOption.ATOMIC_MOVE);
-        Disk.sync(directory.toAbsolutePath().resolveSibling("."));
+
     }
 
     /**
@@ -190,7 +190,7 @@ public final class Log implements Closeable {
 
     /** Whether {@link #tidy} has anything to do. It does not block. */
     public boolean isUntidy(long firstIndexKept) {
-        return files.obsolete(firstIndexKept) != null || needsSpare();
+        return active != null && (files.obsolete(firstIndexKept) != null || needsSpare());
     }
 
     /**
@@ -198,6 +198,8 @@ public final class Log implements Closeable {
      * ready, so that no write has to grow one.
      */
     public void tidy(long firstIndexKept) throws IOException {
+        // The first write syncs the directory, in which an earlier run may have been giving up a file.
+        if (active == null) return;
         for (Segment oldest; (oldest = files.obsolete(firstIndexKept)) != null;) {
             contents.forget(oldest);
             files.retireOldest();

@@ -56,7 +56,6 @@ final class SegmentFiles implements Closeable {
         }
         for (Path file : blank)
             Files.delete(file);
-        Disk.sync(directory);
     }
 
     /** Starts the next segment. */
@@ -123,19 +122,19 @@ final class SegmentFiles implements Closeable {
     private void recycle(Path file) throws IOException {
         long number;
         synchronized (this) {
-            number = spares.size() < MAX_SPARES ? ++highestNumber : 0;
+            number = ++highestNumber;
         }
-        Path spare = number == 0 ? file : Files.move(file, Segment.path(directory, number));
+        // Under a new number its batches fail their checksums, so it is blank if a power loss brings it back.
+        Path spare = Files.move(file, Segment.path(directory, number));
         Disk.sync(directory);
         synchronized (this) {
             // Files are used in the order of their numbers, so a spare that was overtaken meanwhile is of no use.
-            if (number == highestNumber) {
+            if (number == highestNumber && spares.size() < MAX_SPARES) {
                 spares.add(number);
                 return;
             }
         }
         Files.delete(spare);
-        Disk.sync(directory);
     }
 
     @Override

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,15 +104,14 @@ public final class ReplicaDirectory {
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
     void renew(int node, Lineage lineage, long logId) throws IOException {
         String suffix = "-" + Long.toHexString(logId);
-        // The log goes first, so that a crash leaves no replica that merely looks short.
+        // Whichever of the two a crash leaves behind, the replica is then damaged, empty or whole.
         for (Path old : List.of(log(), checkpoints().directory())) {
             if (!Files.exists(old)) continue;
             Disk.createDirectories(leftovers());
             Files.move(old, leftovers().resolve(old.getFileName() + suffix));
-            Disk.sync(leftovers());
-            Disk.sync(root);
+
         }
-        Files.deleteIfExists(verdict());
+
         Log.create(log(), new Change.Start(logId, node, new HardState(lineage, 0, HardState.NO_BALLOT, true), 1),
                 List.of());
     }
@@ -129,8 +127,7 @@ public final class ReplicaDirectory {
             Path target = setAside.resolve(root.getFileName() + (withLoss ? WITH_LOSS : "-") + number);
             if (Files.exists(target)) continue;
             Files.move(root, target, StandardCopyOption.ATOMIC_MOVE);
-            Disk.sync(setAside);
-            Disk.sync(Objects.requireNonNull(setAside.getParent()));
+
             return target;
         }
     }
@@ -153,12 +150,10 @@ public final class ReplicaDirectory {
         Disk.deleteTree(root);
     }
 
-    /** An earlier run may have made or renamed a directory, and stopped before it synced the name. */
+    /** Makes the log's name durable, which must come before any promise. */
     void syncNames() throws IOException {
         Disk.sync(root);
-        Path groups = Objects.requireNonNull(root.toAbsolutePath().getParent());
-        Disk.sync(groups);
-        Disk.sync(Objects.requireNonNullElse(groups.getParent(), groups));
+
     }
 
     boolean hasLog() throws IOException {
@@ -186,6 +181,6 @@ public final class ReplicaDirectory {
     }
 
     private Path verdict() {
-        return root.resolve("condemned");
+        return log().resolve("condemned");
     }
 }

@@ -42,7 +42,7 @@ final class DiskChannel extends FileChannel {
     @Override
     public int write(ByteBuffer from, long offset) throws IOException {
         int length = from.remaining();
-        disk.beforeChange(path, offset + length > size());
+        disk.beforeChange(Change.WRITE, path, offset + length > size());
         file().write(from, Math.toIntExact(offset));
         if (syncsEachWrite) force(false);
         return length;
@@ -67,7 +67,7 @@ final class DiskChannel extends FileChannel {
     public void force(boolean metadata) throws IOException {
         if (!isOpen()) throw new ClosedChannelException();
         try {
-            disk.beforeChange(path, false);
+            if (!disk.beforeChange(Change.SYNC, path, false)) return;
         } catch (IOException e) {
             if (inode instanceof Inode.File file) file.failSync();
             throw e;
@@ -81,7 +81,7 @@ final class DiskChannel extends FileChannel {
     @Override
     public FileChannel truncate(long size) throws IOException {
         if (size < size()) {
-            disk.beforeChange(path, false);
+            disk.beforeChange(Change.WRITE, path, false);
             file().resize((int) size);
         }
         position = Math.min(position, size);

@@ -133,8 +133,10 @@ final class DiskProvider extends FileSystemProvider {
 
     @Override
     public void delete(Path path) throws IOException {
-        requireEmpty(path, disk.get(path));
-        disk.beforeChange(path, false);
+        Inode inode = disk.get(path);
+        requireEmpty(path, inode);
+        disk.beforeChange(Change.DELETE, path, false);
+        if (inode instanceof Inode.Directory directory) directory.deleted = true;
         disk.names.change(edit(path, null));
     }
 
@@ -151,7 +153,7 @@ final class DiskProvider extends FileSystemProvider {
         if (moved.equals(replaced)) return;
         if (replaced != null && options.length == 0) throw new FileAlreadyExistsException(target.toString());
         requireEmpty(target, replaced);
-        disk.beforeChange(target, false);
+        disk.beforeChange(Change.RENAME, source, false);
         disk.names.change(edit(source, null), edit(target, moved));
     }
 
@@ -226,13 +228,12 @@ final class DiskProvider extends FileSystemProvider {
     private void add(Path path, Inode inode) throws IOException {
         if (disk.find(path) != null) throw new FileAlreadyExistsException(path.toString());
         Edit edit = edit(path, inode);
-        disk.beforeChange(path, true);
+        disk.beforeChange(Change.CREATE, path, true);
         disk.names.change(edit);
     }
 
     private Edit edit(Path path, @Nullable Inode inode) throws IOException {
-        Path whole = path.toAbsolutePath().normalize();
-        return new Edit(directory(whole.resolve("..")), String.valueOf(whole.getFileName()), inode);
+        return new Edit(directory(path.resolve("..")), SimulatedDisk.namesIn(path).getLast(), inode);
     }
 
     private Inode.Directory directory(Path path) throws IOException {

@@ -13,12 +13,11 @@ sealed interface Inode {
     /** A copy that shares nothing that can change. Hard links stay links, by way of {@code copies}. */
     Inode copy(Map<Inode, Inode> copies);
 
-    /** A twin that has the same unsynced changes. It must lose power before either of the two is written to. */
-    Inode twin(Map<Inode, Inode> twins);
-
     final class Directory implements Inode {
         final NavigableMap<String, Inode> entries = new TreeMap<>();
         final NavigableMap<String, Inode> durable = new TreeMap<>();
+        boolean deleted;
+        boolean buried;
 
         @Override
         public Directory copy(Map<Inode, Inode> copies) {
@@ -26,15 +25,6 @@ sealed interface Inode {
             entries.forEach((name, inode) -> copy.entries.put(name, inode.copy(copies)));
             copy.durable.putAll(copy.entries);
             return copy;
-        }
-
-        @Override
-        public Directory twin(Map<Inode, Inode> twins) {
-            if (twins.get(this) instanceof Directory known) return known;
-            var twin = new Directory();
-            twins.put(this, twin);
-            durable.forEach((name, inode) -> twin.durable.put(name, inode.twin(twins)));
-            return twin;
         }
     }
 
@@ -135,17 +125,22 @@ sealed interface Inode {
             });
         }
 
-        @Override
-        public Inode twin(Map<Inode, Inode> twins) {
-            return twins.computeIfAbsent(this, _ -> {
-                var twin = new File();
-                twin.pages = pages;
-                twin.durablePages = durablePages;
-                twin.size = size;
-                twin.durableSize = durableSize;
-                twin.dirty.or(dirty);
-                return twin;
-            });
+        boolean isDirty() {
+            return !dirty.isEmpty() || size != durableSize;
+        }
+
+        /** A copy that has lost power. It must be used before this file is written to again. */
+        File afterPowerLoss(RandomGenerator random) {
+            var twin = new File();
+            twin.pages = pages;
+            twin.durablePages = durablePages;
+            twin.size = size;
+            twin.durableSize = durableSize;
+            twin.dirty.or(dirty);
+            if (isDirty()) twin.losePower(random);
+            else
+                twin.settle(durablePages.clone(), size);
+            return twin;
         }
 
         private void settle(byte[][] contents, int bytes) {

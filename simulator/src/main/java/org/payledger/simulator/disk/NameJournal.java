@@ -30,54 +30,73 @@ final class NameJournal {
     }
 
     void sync(Inode.Directory directory) {
-        Set<Inode.Directory> needed = new HashSet<>(List.of(directory));
+        List<Inode.Directory> needed = new ArrayList<>(List.of(directory));
         List<List<Edit>> due = new ArrayList<>();
         for (int i = pending.size() - 1; i >= 0; i--) {
             if (!touches(pending.get(i), needed)) continue;
-            pending.get(i).forEach(edit -> needed.add(edit.directory()));
+            for (Edit edit : pending.get(i)) {
+                if (!needed.contains(edit.directory())) needed.add(edit.directory());
+            }
             due.add(pending.remove(i));
         }
-        due.reversed().forEach(NameJournal::persist);
+        boolean unlinked = false;
+        for (List<Edit> change : due.reversed()) {
+            for (Edit edit : change)
+                unlinked |= persist(edit) instanceof Inode.Directory old && old.deleted && bury(old);
+        }
+        if (unlinked) pending.removeIf(change -> change.stream().allMatch(edit -> edit.directory().buried));
     }
 
     void losePower(RandomGenerator random) {
-        Set<Inode.Directory> stopped = new HashSet<>();
-        Set<String> stoppedNames = new HashSet<>();
-        double survival = random.nextDouble();
-        for (List<Edit> change : pending) {
-            boolean held = reorders
-                    ? change.stream().anyMatch(edit -> stoppedNames.contains(edit.name()))
-                    : touches(change, stopped);
-            if (held || random.nextDouble() > survival) {
-                change.forEach(edit -> stopped.add(edit.directory()));
-                change.forEach(edit -> stoppedNames.add(edit.name()));
-            } else {
-                persist(change);
-            }
-        }
+        survivors(random).forEach(NameJournal::persist);
         pending.clear();
     }
 
-    /** Takes on another journal's changes, as they apply to the twins of its inodes. */
-    void imitate(NameJournal other, Map<Inode, Inode> twins) {
-        for (List<Edit> change : other.pending) {
-            pending.add(change.stream().map(edit -> new Edit(edit.directory().twin(twins), edit.name(),
-                    edit.inode() == null ? null : edit.inode().twin(twins))).toList());
+    /** Draws the edits that would reach the disk if the power failed now, in their order. */
+    List<Edit> survivors(RandomGenerator random) {
+        Set<Inode.Directory> stopped = new HashSet<>();
+        Set<String> stoppedNames = new HashSet<>();
+        List<Edit> kept = new ArrayList<>();
+        double survival = random.nextDouble();
+        for (List<Edit> change : pending) {
+            boolean held = false;
+            for (Edit edit : change)
+                held |= reorders ? stoppedNames.contains(edit.name()) : stopped.contains(edit.directory());
+            if (!held && random.nextDouble() <= survival) {
+                kept.addAll(change);
+                continue;
+            }
+            for (Edit edit : change) {
+                stopped.add(edit.directory());
+                stoppedNames.add(edit.name());
+            }
         }
+        return kept;
     }
 
     void clear() {
         pending.clear();
     }
 
-    private static boolean touches(List<Edit> change, Set<Inode.Directory> directories) {
+    private static boolean touches(List<Edit> change, List<Inode.Directory> directories) {
         for (Edit edit : change) {
             if (directories.contains(edit.directory())) return true;
         }
         return false;
     }
 
-    private static void persist(List<Edit> change) {
-        change.forEach(edit -> edit.directory().durable.compute(edit.name(), (_, _) -> edit.inode()));
+    /** Marks a directory whose deletion is durable, so that the changes within it can be forgotten. */
+    private static boolean bury(Inode.Directory directory) {
+        directory.buried = true;
+        for (Inode inode : directory.durable.values()) {
+            if (inode instanceof Inode.Directory below && below.deleted) bury(below);
+        }
+        return true;
+    }
+
+    /** Returns what the name stood for before. */
+    private static @Nullable Inode persist(Edit edit) {
+        Map<String, Inode> durable = edit.directory().durable;
+        return edit.inode() == null ? durable.remove(edit.name()) : durable.put(edit.name(), edit.inode());
     }
 }

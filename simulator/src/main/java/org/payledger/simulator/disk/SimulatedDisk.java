@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.payledger.simulator.disk.NameJournal.Edit;
 
 /** One machine's disk, and the faults that it can have. Programs reach it through {@link #root}. */
 public final class SimulatedDisk {
@@ -35,6 +36,7 @@ public final class SimulatedDisk {
     private Inode.Directory top = new Inode.Directory();
     private Predicate<Path> failing = _ -> false;
     private BooleanSupplier unreadable = () -> false;
+    private Change.Watcher watcher = (_, _) -> true;
     private boolean full;
     private int operationsToCrash;
     private @Nullable Runnable crash;
@@ -105,14 +107,23 @@ public final class SimulatedDisk {
         files.forEach(file -> file.losePower(random));
     }
 
-    /** One of the states in which a power loss would leave this disk, which is not touched. Use it at once. */
-    public SimulatedDisk afterPowerLoss() {
+    /** One of the states in which a power loss would leave a directory, on a disk of its own. This one is not touched. */
+    public Path afterPowerLoss(Path directory) {
+        Map<Inode.Directory, List<Edit>> survivors = new HashMap<>();
+        for (Edit edit : names.survivors(random))
+            survivors.computeIfAbsent(edit.directory(), _ -> new ArrayList<>()).add(edit);
         var twin = new SimulatedDisk(random, () -> false);
-        Map<Inode, Inode> twins = new HashMap<>();
-        twin.top = top.twin(twins);
-        twin.names.imitate(names, twins);
-        twin.losePower();
-        return twin;
+        twin.top = twinOf(top, namesIn(directory), survivors);
+        return twin.fileSystem.getPath(directory.toString());
+    }
+
+    /** Whether a file has bytes that a power loss could take. */
+    public boolean isDirty(Path file) {
+        return find(file) instanceof Inode.File found && found.isDirty();
+    }
+
+    public void watch(Change.Watcher next) {
+        watcher = next;
     }
 
     public Snapshot snapshot() {
@@ -159,8 +170,10 @@ public final class SimulatedDisk {
         usedOnLoop.accept(change);
     }
 
-    void beforeChange(Path path, boolean needsSpace) throws IOException {
+    /** Returns whether the change is to be made. */
+    boolean beforeChange(Change change, Path path, boolean needsSpace) throws IOException {
         beforeUse(true);
+        boolean wanted = watcher.before(change, path);
         Runnable due = crash;
         if (due != null && operationsToCrash-- == 0) {
             crashed = true;
@@ -169,16 +182,15 @@ public final class SimulatedDisk {
         }
         if (failing.test(path)) throw new FileSystemException(path.toString(), null, "Input/output error");
         if (full && needsSpace) throw new FileSystemException(path.toString(), null, "No space left on device");
+        return wanted;
     }
 
     @Nullable
     Inode find(Path path) {
         beforeRead();
         Inode inode = top;
-        for (String name : path.toAbsolutePath().normalize().toString().split("/", -1)) {
-            if (name.isEmpty()) continue;
+        for (String name : namesIn(path))
             inode = inode instanceof Inode.Directory directory ? directory.entries.get(name) : null;
-        }
         return inode;
     }
 
@@ -188,7 +200,37 @@ public final class SimulatedDisk {
         return inode;
     }
 
+    /** The names that lead from the root to a path. */
+    static List<String> namesIn(Path path) {
+        String text = path.toString();
+        List<String> found = new ArrayList<>();
+        for (int from = 0, to; from < text.length(); from = to + 1) {
+            to = text.indexOf('/', from);
+            if (to < 0) to = text.length();
+            String name = text.substring(from, to);
+            if (name.equals("..") && !found.isEmpty()) found.removeLast();
+            else if (!name.isEmpty() && !name.equals(".") && !name.equals("..")) found.add(name);
+        }
+        return found;
+    }
+
+    /** @param way the names to follow first, beside which nothing is copied */
+    private Inode.Directory twinOf(Inode.Directory directory, List<String> way,
+            Map<Inode.Directory, List<Edit>> survivors) {
+        var twin = new Inode.Directory();
+        twin.entries.putAll(directory.durable);
+        for (Edit edit : survivors.getOrDefault(directory, List.of()))
+            twin.entries.compute(edit.name(), (_, _) -> edit.inode());
+        if (!way.isEmpty()) twin.entries.keySet().retainAll(way.subList(0, 1));
+        twin.entries.replaceAll((_, inode) -> switch (inode) {
+            case Inode.Directory below -> twinOf(below, way.isEmpty() ? way : way.subList(1, way.size()), survivors);
+            case Inode.File file -> file.afterPowerLoss(random);
+        });
+        return twin;
+    }
+
     private static void revert(Inode.Directory directory, Set<Inode.File> files) {
+        directory.deleted = false;
         directory.entries.clear();
         directory.entries.putAll(directory.durable);
         for (Inode inode : directory.entries.values()) {

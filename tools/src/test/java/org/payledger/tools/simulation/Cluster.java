@@ -41,6 +41,7 @@ final class Cluster {
     final Plan plan;
     final Diary diary;
     final Invariants invariants;
+    final Windows windows;
     /** Whether an operator has given up acknowledged writes. */
     boolean lostWrites;
 
@@ -57,6 +58,7 @@ final class Cluster {
         scheduler = simulation.scheduler();
         random = scheduler.random().split();
         invariants = new Invariants(this);
+        windows = new Windows(this);
         Duration window = plan.shortKeys() ? KeyExpiry.WINDOW : Duration.ofDays(1);
         Duration retention = plan.shortKeys() ? KeyExpiry.RETENTION : Duration.ofDays(30);
         var rules = new LedgerRules(random.nextLong(), window.toNanos() / 1000, retention.toNanos() / 1000,
@@ -83,6 +85,8 @@ final class Cluster {
 
     void install(int id, ClusterMap map, boolean founder) {
         installed.put(id, map);
+        windows.watch(machine(id));
+        if (plan.reordersNames()) machine(id).disk().reorderNames();
         try {
             NodeProcess.install(id, machine(id), map, founder, random);
         } catch (IOException e) {

@@ -29,7 +29,7 @@ final class DivergenceTest {
     private final Diary diary = new Diary(simulation.scheduler(), _ -> {});
     private final Cluster cluster = new Cluster(simulation, new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20,
             Duration.ofMinutes(10), Duration.ofMinutes(10), false, new Population(3, 2, 1, 1, 2), Set.of(), 0, 0,
-            Integer.MAX_VALUE), diary);
+            Integer.MAX_VALUE, false), diary);
     private final Recorded transfer;
     private final int leader;
 

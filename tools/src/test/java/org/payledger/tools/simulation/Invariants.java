@@ -13,12 +13,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.store.Table;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.host.ShardHost;
+import org.payledger.simulator.Machine;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.StoreView;
 
@@ -42,6 +45,8 @@ final class Invariants {
 
     /** A loop still reads a row from disk where fetching ahead has missed it. That costs only time. */
     private static final boolean NO_COLD_READS = Boolean.getBoolean("simulation.noColdReads");
+
+    private static final Pattern OWNER = Pattern.compile("/(group|shard)-(\\d+)");
 
     private final Cluster cluster;
     private final Diary diary;
@@ -82,6 +87,19 @@ final class Invariants {
         cluster.running().forEach(node -> node.hosts().forEach(host -> compare(node, host)));
     }
 
+    /** Checks what a power loss would leave of the replica that a path belongs to, in the middle of a worker's task. */
+    void probe(Machine machine, String path) {
+        Matcher owner = OWNER.matcher(path);
+        if (!owner.find() || excusesOf(machine.number()).contains(Excuse.ROTTEN)) return;
+        int shard = Integer.parseInt(owner.group(2));
+        try {
+            if (owner.group(1).equals("group")) survivingIndex(machine.number(), shard);
+            else if (serves(machine.number(), shard)) Durability.checkStore(machine, shard);
+        } catch (IOException | DamagedStore damage) {
+            diary.fail("A power loss damages nothing", "node " + machine.number() + ": " + damage.getMessage(), damage);
+        }
+    }
+
     private Set<Excuse> excusesOf(int node) {
         return excuses.computeIfAbsent(node, _ -> EnumSet.noneOf(Excuse.class));
     }
@@ -111,17 +129,25 @@ final class Invariants {
     private void checkDurable(int shard, ReplicaStatus leader) {
         List<Integer> holders = new ArrayList<>();
         for (int voter : leader.members()) {
-            try {
-                if (amnesiacs.contains(voter)
-                        || Durability.survivingIndex(cluster.machine(voter), shard) >= leader.appliedIndex()) {
-                    holders.add(voter);
-                }
-            } catch (IOException damage) {
-                diary.fail("A power loss damages nothing", "node " + voter + ": " + damage.getMessage(), damage);
-            }
+            long surviving = survivingIndex(voter, shard);
+            if (amnesiacs.contains(voter) || surviving >= leader.appliedIndex()) holders.add(voter);
         }
         diary.require(2 * holders.size() >= leader.members().size(), "What is applied is on a majority's disks",
                 () -> "shard " + shard + " " + leader + " is only on " + holders);
+    }
+
+    private long survivingIndex(int node, int shard) {
+        if (excusesOf(node).contains(Excuse.ROTTEN)) return 0;
+        try {
+            return Durability.survivingIndex(cluster.machine(node), shard, serves(node, shard));
+        } catch (IOException damage) {
+            diary.fail("A power loss damages nothing", "node " + node + ": " + damage.getMessage(), damage);
+            return 0;
+        }
+    }
+
+    private boolean serves(int node, int shard) {
+        return cluster.status(node, shard).filter(ReplicaStatus::caughtUp).isPresent();
     }
 
     private void judgeProblem(NodeProcess node, ReplicaStatus status, Supplier<String> what) {

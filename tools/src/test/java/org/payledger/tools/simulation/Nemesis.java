@@ -66,7 +66,7 @@ final class Nemesis {
         Machine machine = cluster.machine(id);
         switch (fault) {
             case KILL -> inflict(machine::kill, () -> cluster.start(id));
-            case QUICK_RESTART -> restart(id);
+            case QUICK_RESTART, KILL_BEFORE_A_SYNC -> restart(id);
             case GENTLE_STOP -> stopGently(id);
             case POWER_LOSS -> inflict(machine::losePower, () -> cluster.start(id));
             case CRASH_IN_A_WRITE -> crash(id);

@@ -2,6 +2,7 @@ package org.payledger.tools.simulation;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +59,7 @@ final class NodeProcess {
         var chart = new MapChart(maps);
         process.routeBy(() -> chart.layout().grid());
         Loops loops = process.loops();
-        var consensus = new ConsensusOptions(directory.consensus(), machine.memory().root().resolve("witness"),
+        var consensus = new ConsensusOptions(directory.consensus(), witnessesOn(machine),
                 Tuning.DEFAULT.electionTimeout(), plan.checkpointLogBytes(), plan.thrifty(),
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
@@ -76,6 +77,10 @@ final class NodeProcess {
         return new NodeDirectory(disk.root().resolve("node"));
     }
 
+    static Path witnessesOn(Machine machine) {
+        return machine.memory().root().resolve("witness");
+    }
+
     /** Writes what {@code init} would, and founds the shards that a new cluster's map gives the node. */
     static void install(int id, Machine machine, ClusterMap map, boolean founder, RandomGenerator random)
             throws IOException {
@@ -85,6 +90,7 @@ final class NodeProcess {
         for (int shard : founder ? map.shardsOn(id) : List.<Integer>of()) {
             new ReplicaDirectory(directory.consensus(), shard).found(id, map.holdersOf(shard), null, random.nextLong());
         }
+        Disk.syncTree(directory.root());
     }
 
     boolean isUp() {

@@ -15,11 +15,12 @@ import org.payledger.tools.chaos.load.Population;
  * @param rounds how often faults strike
  * @param burst the most stories that start around each fault
  * @param probeEvery replicas' states are compared at the log indexes that this divides
+ * @param reordersNames whether a power loss may keep a later change to a directory and lose an earlier one
  */
 record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boolean thrifty, long checkpointLogBytes,
         long storeMemoryBytes, Duration rebuildAfter, Duration idleAfter, boolean shortKeys, Population people,
         Set<Fault> faults,
-        int rounds, int burst, int probeEvery) {
+        int rounds, int burst, int probeEvery, boolean reordersNames) {
 
     /** Consecutive seeds take the faults in turn, so that a few of them include every one. */
     static Plan draw(long seed, RandomGenerator random) {
@@ -33,17 +34,18 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         // Most accidents do harm only while some replica is behind.
         if (random.nextInt(4) != 0)
             faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));
+        if (random.nextInt(4) == 0) faults.add(Fault.KILL_BEFORE_A_SYNC);
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
                 random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
                 Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),
                 Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), seed % 101 == 100, people,
                 faults,
-                random.nextInt(4, 17), random.nextInt(3, 16), 4 << random.nextInt(4));
+                random.nextInt(4, 17), random.nextInt(3, 16), 4 << random.nextInt(4), random.nextBoolean());
     }
 
     /** Three nodes with one shard and no faults, for a test that has its own script. */
     static Plan calm() {
         return new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10), false,
-                new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32);
+                new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32, false);
     }
 }

@@ -86,6 +86,7 @@ final class Run {
             traffic.burst(pauseMillis);
             runFor(random.nextLong(pauseMillis));
         }
+        cluster.windows.stopKilling();
         nemesis.strikeLast();
         nemesis.relent();
         traffic.settle();

@@ -7,10 +7,13 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.History;
 
 /**
@@ -25,10 +28,15 @@ final class Seeds {
     private static final boolean BARE = Boolean.getBoolean("simulation.bare");
 
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
+    private final NavigableMap<Long, String> failures = new TreeMap<>();
+    private final Consumer<String> out;
     private long passed;
-    private long failed;
     private long attempts;
     private Duration simulated = Duration.ZERO;
+
+    Seeds(Consumer<String> out) {
+        this.out = out;
+    }
 
     /** Takes the first seed, how many to run, and optionally after how many failures to stop. */
     public static void main(String[] arguments) {
@@ -38,47 +46,50 @@ final class Seeds {
             System.out.println(run(first, System.out::println, Seeds::save));
             return;
         }
-        var seeds = new Seeds();
+        var seeds = new Seeds(System.out::println);
         seeds.run(first, count, arguments.length > 2 ? Long.parseLong(arguments[2]) : 20);
         System.out.println(seeds);
         Set<Rare> missed = EnumSet.copyOf(BARE ? Rare.OF_BARE_SHARDS : Rare.OF_WHOLE_NODES);
         missed.removeIf(state -> seeds.passed < 1000 || STEP > 1 || seeds.reached.containsKey(state));
         if (!missed.isEmpty()) System.out.println("No seed reached " + missed);
-        System.exit(seeds.failed == 0 && missed.isEmpty() ? 0 : 1);
+        System.exit(seeds.failures() == 0 && missed.isEmpty() ? 0 : 1);
     }
 
     private static Run.Result run(long seed, Consumer<String> log, Consumer<History> evidence) {
         return BARE ? BareRun.of(seed, log, evidence) : Run.of(seed, log, evidence);
     }
 
-    /** Seeds start in order, so the first failure says how many seeds a bug needs. */
-    private void run(long first, long count, long mostFailures) {
+    /** Seeds start in order, so the first failure says how many seeds a bug needs. Returns that, or null. */
+    @Nullable
+    String run(long first, long count, long mostFailures) {
         var next = new AtomicLong();
         IntStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(_ -> {
             for (long turn; (turn = next.getAndIncrement()) < count && failures() < mostFailures;) {
                 try {
                     add(run(first + turn * STEP, _ -> {}, _ -> {}));
                 } catch (AssertionError failure) {
-                    add(failure);
+                    add(first + turn * STEP, failure);
                 }
             }
         });
+        return failures.isEmpty() ? null : failures.firstEntry().getValue();
     }
 
     private synchronized long failures() {
-        return failed;
+        return failures.size();
     }
 
     private synchronized void add(Run.Result result) {
-        if (++passed % 1000 == 0) System.out.println(passed + " seeds have passed");
+        if (++passed % 1000 == 0) out.accept(passed + " seeds have passed");
         attempts += result.attempts();
         simulated = simulated.plus(result.simulated());
         result.reached().forEach(state -> reached.merge(state, 1, Integer::sum));
     }
 
-    private synchronized void add(AssertionError failure) {
-        failed++;
-        System.out.printf("%.400s%n", String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
+    private synchronized void add(long seed, AssertionError failure) {
+        String line = "%.400s".formatted(String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
+        failures.put(seed, line);
+        out.accept(line);
     }
 
     private static void save(History history) {
@@ -91,7 +102,8 @@ final class Seeds {
 
     @Override
     public synchronized String toString() {
-        return passed + " seeds passed and " + failed + " failed. Those that passed had " + attempts + " attempts in "
+        return passed + " seeds passed and " + failures() + " failed. Those that passed had " + attempts
+                + " attempts in "
                 + simulated.toSeconds() + " simulated seconds, and reached " + reached;
     }
 }
