@@ -23,6 +23,7 @@ final class Coders {
         protected Coder computeValue(Class<?> type) {
             Coder scalar = SCALARS.get(type);
             if (scalar != null) return scalar;
+            if (type.isAnnotationPresent(ShortForm.class)) return new OfShortForm(type);
             if (type.isRecord()) return RecordCoders.generate(type);
             if (type.isEnum()) return new OfEnum(type.getEnumConstants());
             if (type.isSealed()) return new OfSealed(type.getPermittedSubclasses());
@@ -62,6 +63,31 @@ final class Coders {
         @Override
         public Object read(Decoder in) {
             return reader.apply(in);
+        }
+    }
+
+    private static final class OfShortForm extends Coder {
+        private final Coder full;
+        private final ShortForm.Reader brief;
+
+        OfShortForm(Class<?> type) {
+            full = RecordCoders.generate(type);
+            try {
+                brief = type.getAnnotation(ShortForm.class).value().getConstructor().newInstance();
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("no reader for the short form of " + type, e);
+            }
+        }
+
+        @Override
+        public void write(Encoder out, @Nullable Object value) {
+            full.write(out, value);
+        }
+
+        @Override
+        public @Nullable Object read(Decoder in) {
+            Object value = brief.read(in);
+            return value != null ? value : full.read(in);
         }
     }
 

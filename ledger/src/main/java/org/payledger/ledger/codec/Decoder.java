@@ -43,6 +43,11 @@ public final class Decoder {
         return at;
     }
 
+    /** Goes back to an earlier {@link #position}. */
+    public void rewind(int position) {
+        at = position;
+    }
+
     public boolean hasMore() {
         return at < end;
     }
@@ -200,7 +205,9 @@ public final class Decoder {
 
     /** Reads a count of things that each take at least a byte, so that bad input cannot ask for much memory. */
     public int readLength() {
-        int length = readInt();
+        // Nearly every length is one byte: not negative, and with no other after it.
+        boolean brief = at < end && (bytes[at] & 0x81) == 0;
+        int length = brief ? bytes[at++] >> 1 : readInt();
         if (length < 0 || length > end - at) throw new MalformedException("impossible length " + length);
         return length;
     }

@@ -52,6 +52,16 @@ public final class Exacts {
         add(place, Exact.highOfDifference(high(plus), low(plus), high(minus), low(minus)), low(plus) - low(minus));
     }
 
+    public void setDifference(int place, int plus, int minus) {
+        set(place, Exact.highOfDifference(high(plus), low(plus), high(minus), low(minus)), low(plus) - low(minus));
+    }
+
+    public boolean exceeds(int place, int other) {
+        return high(place) == high(other)
+                ? Long.compareUnsigned(low(place), low(other)) > 0
+                : high(place) > high(other);
+    }
+
     /** Reads the numbers from one place up to and including another. */
     public void read(Decoder in, int first, int last) {
         in.readExacts(halves, 2 * first, last - first + 1);

@@ -10,6 +10,8 @@ import java.security.NoSuchAlgorithmException;
 public final class Hashes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+
     private Hashes() {}
 
     public static MessageDigest sha256() {
@@ -31,14 +33,14 @@ public final class Hashes {
             return mix(hash);
         }
         for (int at = from; at < end - Long.BYTES; at += Long.BYTES) {
-            hash = mix(hash + (long) LONGS.get(bytes, at));
+            hash = Long.rotateLeft((hash + (long) LONGS.get(bytes, at)) * GOLDEN, 29);
         }
         return mix(hash + (long) LONGS.get(bytes, end - Long.BYTES));
     }
 
     /** Spreads every input bit over the result. Not cryptographic. */
     public static long mix(long value) {
-        long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+        long mixed = (value ^ (value >>> 32)) * GOLDEN;
         mixed = (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
         return mixed ^ (mixed >>> 32);
     }

@@ -41,11 +41,26 @@ public record SlotMap(long version, int shards, List<Range> ranges) {
     /** The slot of an account whose id is given in UTF-8. */
     public static int slotOf(byte[] id, int from, int length) {
         int hash = 0;
-        for (int i = from; i < from + length; i++) {
-            if (id[i] < 0 || id[i] == ':') return slotOf(new String(id, from, length, StandardCharsets.UTF_8));
-            hash = 31 * hash + id[i];
+        int at = from;
+        int end = from + length;
+        // Only ASCII with no colon hashes as its bytes do. Four are taken at once, since each step waits for the last.
+        int signs = 0;
+        for (; at <= end - 4; at += 4) {
+            signs |= unusual(id[at]) | unusual(id[at + 1]) | unusual(id[at + 2]) | unusual(id[at + 3]);
+            hash = 31 * 31 * 31 * 31 * hash + 31 * 31 * 31 * id[at] + 31 * 31 * id[at + 1] + 31 * id[at + 2]
+                    + id[at + 3];
         }
+        for (; at < end; at++) {
+            signs |= unusual(id[at]);
+            hash = 31 * hash + id[at];
+        }
+        if (signs < 0) return slotOf(new String(id, from, length, StandardCharsets.UTF_8));
         return slotOfHash(hash);
+    }
+
+    /** Negative for a colon, or a byte that is not ASCII. */
+    private static int unusual(byte character) {
+        return (character ^ ':') - 1;
     }
 
     private static int slotOfHash(int hash) {

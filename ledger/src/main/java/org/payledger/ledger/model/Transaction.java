@@ -3,12 +3,14 @@ package org.payledger.ledger.model;
 import java.util.List;
 import org.payledger.ledger.codec.Added;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.ShortForm;
 
 /**
- * One journal record.
+ * One journal record. To read one from a journal, use {@link ShortRecords#read(java.util.function.LongFunction, long)}.
  *
  * @param keyPrefix see {@link TransactionId}
  */
+@ShortForm(ShortRecords.class)
 public record Transaction(long time, Cause cause, List<Entry> entries, @Added long keyPrefix) {
     public static final Codec<Transaction> CODEC = Codec.of(Transaction.class);
 

@@ -14,8 +14,11 @@ public record TransactionId(int shard, long position, int stamp, @Added long key
     private static final int UNIT_BITS = 20;
 
     public static TransactionId of(int shard, long position, long micros, long keyPrefix) {
-        long stamp = keyPrefix == KeyHash.NO_PREFIX ? micros : micros >>> UNIT_BITS;
-        return new TransactionId(shard, position, (int) stamp, keyPrefix);
+        return new TransactionId(shard, position, stampOf(micros, keyPrefix), keyPrefix);
+    }
+
+    public static int stampOf(long micros, long keyPrefix) {
+        return (int) (keyPrefix == KeyHash.NO_PREFIX ? micros : micros >>> UNIT_BITS);
     }
 
     public TransactionId(int shard, long position, int stamp) {

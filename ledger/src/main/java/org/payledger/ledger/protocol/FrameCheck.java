@@ -8,6 +8,7 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
 
 /**
  * What a leader checks before it logs a frame of commands, since one that threw when applied would stop every replica
@@ -32,9 +33,13 @@ public final class FrameCheck {
         Decoder in = new Decoder(frame);
         time(Frames.open(in));
         KeyedCommand keyed = new KeyedCommand();
+        SuccessNotice success = new SuccessNotice();
         while (in.hasMore()) {
             if (keyed.read(in)) {
                 keyed(keyed);
+            } else if (success.read(in)) {
+                shard(success.shard);
+                require(success.position > 0 && success.position <= TransactionId.UNREACHED_POSITION, "a position");
             } else {
                 command(Frames.COMMANDS.read(in));
             }

@@ -16,8 +16,11 @@ public final class PaymentOrder {
     public long amount;
     public long fee;
     public String currency = "";
-    public int metadataFrom;
-    public int metadataLength;
+    /** Where the encoded order's customer, currency and metadata start, and where it ends. */
+    public int start;
+    public int currencyStart;
+    public int metadataStart;
+    public int end;
 
     public static PaymentOrder of(Order.Payment payment) {
         PaymentOrder order = new PaymentOrder();
@@ -29,19 +32,21 @@ public final class PaymentOrder {
     boolean read(Decoder in) {
         if (!in.skipIf(CommandWriter.PAYMENT)) return false;
         bytes = in.array();
+        start = in.position();
         customerLength = in.readLength();
         customerFrom = in.skip(customerLength);
         merchantLength = in.readLength();
         merchantFrom = in.skip(merchantLength);
         amount = in.readLong();
         fee = in.readLong();
+        currencyStart = in.position();
         currency = in.readString();
-        metadataFrom = in.position();
+        metadataStart = in.position();
         for (int labels = in.readLength(); labels > 0; labels--) {
             in.skip(in.readLength());
             in.skip(in.readLength());
         }
-        metadataLength = in.position() - metadataFrom;
+        end = in.position();
         try {
             Checks.requireFee(amount, fee);
         } catch (IllegalArgumentException outOfRange) {

@@ -73,6 +73,10 @@ public sealed interface Reply {
     @Tag(8)
     record Posted(Recorded recorded, boolean replayed) implements Reply {}
 
+    /** Never sent: a shard's own word for a {@link Posted} or {@link Found} whose transaction it has yet to read. */
+    @Tag(31)
+    record Located(long position, boolean replayed) implements Reply {}
+
     @Tag(9)
     record Refused(Refusal refusal, boolean replayed) implements Reply {
         public static Refused of(Refusal.Reason reason) {

@@ -34,8 +34,7 @@ final class Account {
     private static final int GIVEN = 6;
     private static final int RECEIVED = 7;
     private static final int STORED_BALANCE = 8;
-    private static final int ZERO = 9;
-    private static final int SCRATCH = 10;
+    private static final int SCRATCH = 9;
 
     /** The next account with the same hash, in {@link AccountBook}. */
     @Nullable
@@ -53,6 +52,8 @@ final class Account {
     int storedLength;
 
     private final Exacts sums = new Exacts(SCRATCH + 1);
+    /** How much of the stored row, from its start, tells the present kind, currency and role; 0 if they have changed. */
+    int headLength;
     private int era;
     private boolean atHome;
     private long created;
@@ -122,6 +123,7 @@ final class Account {
         } else {
             throw new MalformedException("an account has an unknown role");
         }
+        headLength = in.position() - from;
         sums.read(in, CREDITS, RELEASED);
         era = in.readInt();
         sums.read(in, GIVEN, RECEIVED);
@@ -134,14 +136,23 @@ final class Account {
 
     /** Writes the bytes of its {@link #row}. */
     void write(Encoder out) {
+        if (headLength > 0) out.writeRaw(bytes, keyLength, headLength);
+        else
+            writeHead(out);
+        sums.write(out, CREDITS, RELEASED);
+        out.writeInt(era);
+        sums.write(out, GIVEN, RECEIVED);
+        out.writeLong(lastPosition);
+        out.writeLong(lastTime);
+        out.writeInt(unmarked);
+    }
+
+    private void writeHead(Encoder out) {
         out.writeByte(kind.ordinal());
         out.writeString(currency);
         out.writeByte(atHome ? AT_HOME : AWAY);
         if (atHome) {
-            out.writeLong(created);
-            out.writeLong(openingBalance);
-            out.writeLong(creditLimit);
-            sums.write(out, BORROWED, REPAID);
+            writeHome(out);
             out.writeInt(links);
             out.writeInt(activeLinks);
         } else {
@@ -149,12 +160,20 @@ final class Account {
             out.writeLong(epoch);
             out.writeLong(since);
         }
-        sums.write(out, CREDITS, RELEASED);
-        out.writeInt(era);
-        sums.write(out, GIVEN, RECEIVED);
-        out.writeLong(lastPosition);
-        out.writeLong(lastTime);
-        out.writeInt(unmarked);
+    }
+
+    /** Writes the bytes of its {@link #home}. */
+    void writeHome(Encoder out) {
+        out.writeLong(created);
+        out.writeLong(openingBalance);
+        out.writeLong(creditLimit);
+        sums.write(out, BORROWED, REPAID);
+    }
+
+    /** Writes the bytes of its {@link #balance}. */
+    void writeBalance(Encoder out) {
+        sums.setDifference(SCRATCH, CREDITS, DEBITS);
+        sums.write(out, SCRATCH, SCRATCH);
     }
 
     boolean isStoredAs(byte[] row, int length) {
@@ -166,16 +185,14 @@ final class Account {
         if (bytes.length < keyLength + length) bytes = Arrays.copyOf(bytes, 2 * (keyLength + length));
         System.arraycopy(row, from, bytes, keyLength, length);
         storedLength = length;
-        sums.set(STORED_BALANCE, 0);
-        sums.addDifference(STORED_BALANCE, CREDITS, DEBITS);
+        sums.setDifference(STORED_BALANCE, CREDITS, DEBITS);
         touched = false;
     }
 
     /** Adds by how much its balance differs from the stored one. */
     void addChangeTo(CurrencyTotals totals) {
-        sums.set(SCRATCH, 0);
-        sums.addDifference(SCRATCH, CREDITS, DEBITS);
-        sums.addDifference(SCRATCH, ZERO, STORED_BALANCE);
+        sums.setDifference(SCRATCH, CREDITS, DEBITS);
+        sums.setDifference(SCRATCH, SCRATCH, STORED_BALANCE);
         totals.add(currency, sums.high(SCRATCH), sums.low(SCRATCH));
     }
 
@@ -189,6 +206,7 @@ final class Account {
 
     void setRole(AccountRow.Role role) {
         touched = true;
+        headLength = 0;
         atHome = role instanceof AccountRow.AtHome;
         switch (role) {
             case AccountRow.AtHome at -> {
@@ -219,6 +237,7 @@ final class Account {
     }
 
     void setHome(Home home) {
+        headLength = 0;
         created = home.created();
         openingBalance = home.openingBalance();
         creditLimit = home.creditLimit();
@@ -267,9 +286,17 @@ final class Account {
     }
 
     boolean owes() {
-        sums.set(SCRATCH, 0);
-        sums.addDifference(SCRATCH, BORROWED, REPAID);
-        return sums.signum(SCRATCH) > 0;
+        return sums.exceeds(BORROWED, REPAID);
+    }
+
+    /** Whether any of its holds is open. */
+    boolean holds() {
+        return sums.exceeds(RESERVED, RELEASED);
+    }
+
+    /** Whether it is a home that has never had another part. */
+    boolean isWhole() {
+        return atHome && links == 0;
     }
 
     Exact rights() {

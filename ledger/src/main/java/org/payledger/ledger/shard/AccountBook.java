@@ -166,6 +166,7 @@ final class AccountBook {
         if (!header.follows(RuleVersion.V0_4)) {
             return pool.subList(0, loaded).stream().filter(Account::owes).toList();
         }
+        if (ableToRepay.isEmpty()) return List.of();
         List<Account> debtors = new ArrayList<>();
         while (!ableToRepay.isEmpty()) {
             debtors.add(get(ableToRepay.removeFirst()));
@@ -207,7 +208,7 @@ final class AccountBook {
         }
         account.addChangeTo(header.totals);
         recount.posted(account);
-        replaced.note(account);
+        replaced.note(account, out);
         store.put(Table.ACCOUNTS, account.bytes, account.keyLength, out.array(), 0, out.size());
         account.stored(out.array(), 0, out.size());
     }

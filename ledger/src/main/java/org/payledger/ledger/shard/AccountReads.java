@@ -3,6 +3,9 @@ package org.payledger.ledger.shard;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Outline;
@@ -14,6 +17,11 @@ final class AccountReads {
     /** How many more rows a query may look at, since most may be of accounts that were opened after its time. */
     private static final int ROWS_PER_QUERY = 2000;
     private static final int LINKS_PER_QUERY = 5000;
+
+    private static final int OUTLINE_OF = Codec.tagOf(Query.OutlineOf.class);
+    private static final int OUTLINED = Codec.tagOf(Reply.Outlined.class);
+    /** The end of an {@link Outline}: nothing is held, there is one part, none must be visited, and there is no route. */
+    private static final byte[] ONE_PART = {0, 2, 0, 0};
 
     private final Territory territory;
     private final AccountBook book;
@@ -31,6 +39,25 @@ final class AccountReads {
         Account home = book.find(id);
         HomeView view = home == null ? null : view(home, asOf);
         return view == null ? Reply.ABSENT : new Reply.OneHome(view);
+    }
+
+    /** Answers the next query in place, if it is a {@link Query.OutlineOf} an account that is all in its one row. */
+    boolean outlineWhole(Decoder in, Encoder out) {
+        int start = in.position();
+        if (!in.skipIf(OUTLINE_OF)) return false;
+        int length = in.readLength();
+        Account home = book.find(in.array(), in.skip(length), length);
+        if (home == null || !territory.owns(home.slot()) || !home.isWhole() || home.holds()) {
+            in.rewind(start);
+            return false;
+        }
+        out.writeByte(OUTLINED);
+        out.writeByte(home.kind.ordinal());
+        out.writeString(home.currency);
+        home.writeHome(out);
+        home.writeBalance(out);
+        out.writeRaw(ONE_PART, 0, ONE_PART.length);
+        return true;
     }
 
     Reply outline(String id) {

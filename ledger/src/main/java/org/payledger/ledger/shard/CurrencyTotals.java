@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.codec.Exacts;
+import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Total;
 
 /** A running sum for each currency. Adding to one allocates nothing. */
@@ -25,6 +27,16 @@ final class CurrencyTotals {
 
     void add(String currency, Exact change) {
         add(currency, change.high(), change.low());
+    }
+
+    /** Writes the bytes of its {@link #list}, having checked that each sum is zero. */
+    void writeZeros(Encoder out) {
+        out.writeInt(sums.size());
+        for (Map.Entry<String, Exacts> sum : sums.entrySet()) {
+            Checks.invariant(sum.getValue().signum(0) == 0, "balances sum to zero", sum.getKey());
+            out.writeString(sum.getKey());
+            out.writeExact(Exact.ZERO);
+        }
     }
 
     /** In order of currency. */

@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
@@ -57,6 +58,12 @@ final class GuardedStore implements Store {
     }
 
     @Override
+    public void read(long position, Slice record) {
+        if (guarded && !store.prefetchRecord(position)) throw new WouldWait(false);
+        store.read(position, record);
+    }
+
+    @Override
     public long lastPosition() {
         return store.lastPosition();
     }
@@ -92,6 +99,11 @@ final class GuardedStore implements Store {
     @Override
     public void advance(long nowMicros, long expiredBeforeMicros, long lifeMicros) {
         store.advance(nowMicros, expiredBeforeMicros, lifeMicros);
+    }
+
+    /** The header is not among the writes that count, since a replica that makes a cut saves it more often. */
+    void putHeader(Encoder row) {
+        store.put(Table.REGISTERS, RowKeys.HEADER, RowKeys.HEADER.length, row.array(), 0, row.size());
     }
 
     /** A hash of the writes since the last call, in any order. */

@@ -10,7 +10,6 @@ import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Anomaly;
-import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Total;
@@ -49,6 +48,7 @@ public final class Header {
 
     private final List<Long> openAnomalies;
     private final GuardedStore store;
+    private final Encoder out = new Encoder(128);
     private long written;
 
     Header(GuardedStore store, LedgerRules rules) {
@@ -130,19 +130,24 @@ public final class Header {
     }
 
     void save() {
-        List<Total> sums = totals.list();
-        sums.forEach(total -> Checks.invariant(total.net().signum() == 0, "balances sum to zero", total.currency()));
-        Encoder out = new Encoder(128);
+        out.truncate(0);
         out.writeByte(RuleVersion.V0_4.atLeast(ruleVersion) ? FORMAT : ruleVersion.number());
-        CODEC.write(out, new Stored(clock, chain, sealPosition, sealTime, overduePosition, parkedKeys, openAnomalies,
-                sums));
+        // These are the bytes of a Stored. Every log entry writes them, so no record is made.
+        out.writeLong(clock);
+        out.writeBytes(chain);
+        out.writeLong(sealPosition);
+        out.writeLong(sealTime);
+        out.writeLong(overduePosition);
+        out.writeLong(parkedKeys);
+        out.writeInt(openAnomalies.size());
+        for (int i = 0; i < openAnomalies.size(); i++)
+            out.writeLong(openAnomalies.get(i));
+        totals.writeZeros(out);
         AGEING.write(out, ageing.stored());
         long fresh = store.takeWritten();
         // Replicas take up this release at different entries, but these rules at the same one.
         if (follows(RuleVersion.V0_4)) written += fresh;
         if (written != 0) out.writeFixed(written);
-        store.put(Table.REGISTERS, RowKeys.HEADER, out.take());
-        // The header itself does not count, since a replica that makes a cut saves it more often.
-        store.takeWritten();
+        store.putHeader(out);
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Query;
@@ -22,6 +23,7 @@ final class History {
 
     private final Rows<Exact> marks;
     private final Journal journal;
+    private final Encoder key = new Encoder(64);
 
     History(Store store, Journal journal) {
         marks = new Rows<>(store, Table.MARKS, Exact.class);
@@ -35,7 +37,10 @@ final class History {
         account.touched = true;
         if (++account.unmarked == ENTRIES_PER_MARK) {
             account.unmarked = 0;
-            marks.put(RowKeys.timed(RowKeys.marks(account.id()), time, position), account.balance());
+            key.truncate(0);
+            RowKeys.mark(key, account, time, position);
+            account.writeBalance(marks.encoder());
+            marks.putEncoded(key.array(), key.size());
         }
     }
 

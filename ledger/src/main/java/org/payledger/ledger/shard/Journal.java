@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +10,20 @@ import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SuccessNotice;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
@@ -30,6 +36,10 @@ final class Journal {
     private static final Codec<Cause> CAUSES = Codec.of(Cause.class);
     private static final Codec<Cause.Earlier> EARLIER = Codec.of(Cause.Earlier.class);
 
+    /** The {@link Sequel} of a payment that has only succeeded, up to where it says how much later that was. */
+    private static final byte[] SUCCEEDED = succeeded();
+
+    private final PendingPayments pending = new PendingPayments();
     private final int shard;
     private final Store store;
     private final Header header;
@@ -37,6 +47,10 @@ final class Journal {
     private final PaymentRows paymentRows;
     /** The latest records, which the digest has not taken yet. */
     private final Encoder unhashed = new Encoder(256);
+    private final RecordHead head = new RecordHead();
+    private final Slice found = new Slice();
+    private final Decoder in = new Decoder(new byte[0]);
+    private final byte[] positionKey = RowKeys.position(0);
     private int recordStart;
     private final MessageDigest run = Hashes.sha256();
     private boolean runStarted;
@@ -62,7 +76,7 @@ final class Journal {
     /** Whether this ledger issued an id that is not here, which only a restore or a forced quorum explains. */
     boolean hasLost(TransactionId id) {
         return header.follows(RuleVersion.V0_4) && id.position() != TransactionId.UNREACHED_POSITION
-                && find(id) == null;
+                && !has(id);
     }
 
     /** Starts a {@link Transaction}. The caller writes its entries to the encoder, and then calls {@link #end}. */
@@ -79,27 +93,69 @@ final class Journal {
     Encoder begin(PaymentOrder order, @Nullable Recorded hold) {
         begin(keyPrefix);
         unhashed.writeByte(PAYMENT);
-        unhashed.writeRaw(order.bytes, order.metadataFrom, order.metadataLength);
+        unhashed.writeRaw(order.bytes, order.metadataStart, order.end - order.metadataStart);
         unhashed.writeBoolean(hold != null);
         if (hold != null) EARLIER.write(unhashed, earlier(hold));
         return unhashed;
     }
 
+    /** Starts a payment in its {@linkplain ShortRecords short form}, to which the caller adds only its entries' links. */
+    Encoder beginShort(PaymentOrder order) {
+        beginShort(ShortRecords.PAYMENT);
+        unhashed.writeRaw(order.bytes, order.currencyStart, order.end - order.currencyStart);
+        unhashed.writeRaw(order.bytes, order.start, order.currencyStart - order.start);
+        unhashed.writeFixed(keyPrefix);
+        return unhashed;
+    }
+
+    /** Notes that a payment, to which nothing had happened, has succeeded. */
+    void confirm(long payment) {
+        beginShort(ShortRecords.SUCCESS);
+        long later = lastPosition() + 1 - payment;
+        unhashed.writeLong(later);
+        end();
+        pending.remove(payment);
+        sequels.encoder().writeRaw(SUCCEEDED, 0, SUCCEEDED.length);
+        sequels.encoder().writeLong(later);
+        sequels.putEncoded(RowKeys.position(positionKey, payment));
+    }
+
+    private static byte[] succeeded() {
+        byte[] whole = Codec.of(Sequel.class).encode(new Sequel.Known(Facts.SUCCEEDED, List.of(0L)));
+        return Arrays.copyOf(whole, whole.length - 1);
+    }
+
     private void begin(long prefix) {
-        if (unhashed.size() >= HASHED_BYTES) hash();
-        if (!runStarted) run.update(header.chain);
-        runStarted = true;
-        recordStart = unhashed.size();
+        beginRecord();
         unhashed.writeWithAdded(header.clock, prefix);
     }
 
+    private void beginShort(int form) {
+        beginRecord();
+        unhashed.writeByte(form);
+        unhashed.writeFixed(header.clock);
+    }
+
+    private void beginRecord() {
+        if (unhashed.size() >= HASHED_BYTES) hash();
+        // The chain goes the same way as the records, so that a short run takes one call to the digest.
+        if (!runStarted) unhashed.writeRaw(header.chain, 0, header.chain.length);
+        runStarted = true;
+        recordStart = unhashed.size();
+    }
+
     long end() {
-        return store.append(unhashed.array(), recordStart, unhashed.size() - recordStart);
+        long position = store.append(unhashed.array(), recordStart, unhashed.size() - recordStart);
+        pending.advance(position);
+        if (unhashed.array()[recordStart] == ShortRecords.PAYMENT) {
+            pending.add(TransactionId.stampOf(header.clock, keyPrefix), keyPrefix);
+        }
+        return position;
     }
 
     /** The transaction that has just ended. */
     Recorded last() {
-        Decoder in = new Decoder(unhashed.array(), recordStart, unhashed.size() - recordStart);
+        in.reset(unhashed.array(), recordStart, unhashed.size() - recordStart);
         return new Recorded(shard, lastPosition(), Transaction.CODEC.decode(in));
     }
 
@@ -131,14 +187,43 @@ final class Journal {
     }
 
     Recorded read(long position) {
-        return new Recorded(shard, position, Transaction.CODEC.decode(store.read(position)));
+        return new Recorded(shard, position, ShortRecords.read(store::read, position));
+    }
+
+    /** It is good until the next is read. */
+    RecordHead head(long position) {
+        store.read(position, found);
+        return head.read(in.reset(found.bytes, found.offset, found.length));
+    }
+
+    /** Writes a {@link Recorded} that was made by an order. */
+    void copy(long position, Encoder out) {
+        store.read(position, found);
+        out.writeInt(shard);
+        out.writeLong(position);
+        out.writeRaw(found.bytes, found.offset, found.length);
+    }
+
+    /**
+     * Writes the {@link Tracked} of a payment that has at most succeeded. For any other transaction it returns false, and
+     * what it wrote is to be dropped.
+     */
+    boolean copyPlainPayment(long position, Encoder out) {
+        copy(position, out);
+        if (found.bytes[found.offset] != ShortRecords.PAYMENT) return false;
+        boolean hasSequel = findSequel(position);
+        out.writeBoolean(hasSequel);
+        if (hasSequel) out.writeRaw(found.bytes, found.offset, found.length);
+        return !hasSequel || found.bytes[found.offset] == SUCCEEDED[0];
+    }
+
+    boolean has(TransactionId id) {
+        return id.shard() == shard && id.position() <= lastPosition() && head(id.position()).isNamedBy(id);
     }
 
     @Nullable
     Recorded find(TransactionId id) {
-        if (id.shard() != shard || id.position() > lastPosition()) return null;
-        Recorded recorded = read(id.position());
-        return recorded.id().equals(id) && !(recorded.cause() instanceof Cause.Seal) ? recorded : null;
+        return has(id) ? read(id.position()) : null;
     }
 
     @Nullable
@@ -147,40 +232,38 @@ final class Journal {
         return recorded != null && recorded.cause() instanceof Cause.Payment ? track(recorded) : null;
     }
 
-    /**
-     * How the next transaction names a payment that nothing has happened to, or null if the id is not of one. It reads
-     * only the head of the record.
-     */
-    Cause.@Nullable Earlier untouchedPayment(TransactionId id) {
-        if (id.shard() != shard || id.position() > lastPosition()) return null;
-        Decoder in = new Decoder(store.read(id.position()));
-        long first = in.readLong();
-        long prefix = in.readAdded(first);
-        long time = first < 0 ? ~first : first;
-        boolean untouched = TransactionId.of(shard, id.position(), time, prefix).equals(id) && in.skipIf(PAYMENT)
-                && sequels.get(RowKeys.position(id.position())) == null;
-        return untouched ? earlier(id.position(), time, prefix) : null;
+    /** Whether an id is that of a payment to which nothing has happened. */
+    boolean isUntouchedPayment(TransactionId id) {
+        return has(id) && head.isPayment && !findSequel(id.position());
+    }
+
+    /** Whether a notice's payment is known to be untouched without reading the store. */
+    boolean isPending(SuccessNotice notice) {
+        return notice.shard == shard && pending.has(notice.position, notice.stamp, notice.keyPrefix);
+    }
+
+    private boolean findSequel(long position) {
+        return store.find(Table.STATES, RowKeys.position(positionKey, position), positionKey.length, found);
     }
 
     /** How the next transaction names an earlier one. */
     Cause.Earlier earlier(Recorded recorded) {
-        return earlier(recorded.position(), recorded.time(), recorded.transaction().keyPrefix());
-    }
-
-    private Cause.Earlier earlier(long position, long time, long prefix) {
-        return new Cause.Earlier(lastPosition() + 1 - position, header.clock - time, prefix);
+        return new Cause.Earlier(lastPosition() + 1 - recorded.position(), header.clock - recorded.time(),
+                recorded.transaction().keyPrefix());
     }
 
     Tracked track(Recorded recorded) {
-        return new Tracked(recorded, sequels.get(RowKeys.position(recorded.position())));
+        return new Tracked(recorded, sequel(recorded.position()));
     }
 
     void setSequel(Recorded recorded, Sequel sequel) {
-        setSequel(recorded.position(), sequel);
+        pending.remove(recorded.position());
+        sequels.put(RowKeys.position(recorded.position()), sequel);
     }
 
-    void setSequel(long position, Sequel sequel) {
-        sequels.put(RowKeys.position(position), sequel);
+    @Nullable
+    Sequel sequel(long position) {
+        return sequels.get(RowKeys.position(positionKey, position));
     }
 
     /** A transaction, and those that its sequel names. */
@@ -206,7 +289,7 @@ final class Journal {
 
     /** Replies that the place is absent if a restore or a forced quorum has lost it. */
     Reply after(long position, long time, int limit) {
-        if (position > lastPosition() || (position > 0 && read(position).time() != time)) return Reply.ABSENT;
+        if (position > lastPosition() || (position > 0 && head(position).time != time)) return Reply.ABSENT;
         TransactionPage page = new TransactionPage(limit);
         for (long at = position > 0 ? position : lastUpTo(time); at < lastPosition() && !page.full(); at++) {
             Recorded recorded = read(at + 1);
@@ -220,7 +303,7 @@ final class Journal {
         long low = 0;
         for (long high = lastPosition(); low < high;) {
             long middle = (low + high + 1) >>> 1;
-            if (read(middle).time() <= time) {
+            if (head(middle).time <= time) {
                 low = middle;
             } else {
                 high = middle - 1;

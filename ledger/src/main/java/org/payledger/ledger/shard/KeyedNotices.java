@@ -15,6 +15,7 @@ import org.payledger.ledger.protocol.Reply;
 /** Finds the payment of a notice that names its key. */
 final class KeyedNotices {
     private final Header header;
+    private final Journal journal;
     private final KeyedOrders keyed;
     private final Payments payments;
     private final EarlyNotices early;
@@ -23,9 +24,11 @@ final class KeyedNotices {
     private final KeyReuse reuse;
     private final MessageDigest sha256 = Hashes.sha256();
 
-    KeyedNotices(Header header, KeyedOrders keyed, Payments payments, EarlyNotices early, Anomalies anomalies,
+    KeyedNotices(Header header, Journal journal, KeyedOrders keyed, Payments payments, EarlyNotices early,
+            Anomalies anomalies,
             OldParkedFacts oldParked, KeyReuse reuse) {
         this.header = header;
+        this.journal = journal;
         this.keyed = keyed;
         this.payments = payments;
         this.early = early;
@@ -36,7 +39,11 @@ final class KeyedNotices {
 
     Reply deliver(Command.DeliverByKey command) {
         KeyHash key = KeyHash.of(sha256, command.key());
-        return switch (keyed.find(key, command.claimTime())) {
+        Reply known = keyed.find(key, command.claimTime());
+        if (known instanceof Reply.Located(long position, _)) {
+            known = new Reply.Found(journal.track(journal.read(position)));
+        }
+        return switch (known) {
             case Reply.Found(Tracked found) when found.recorded().cause() instanceof Cause.Payment
                     && !reuse.isSuspect(command.notice(), command.listed(), found.recorded()) -> {
                 Reply reply = payments.apply(found, command.notice(), command.aids());

@@ -115,7 +115,7 @@ final class KeyedOrders {
         if (keys.forgotten(claimTime)) return new Reply.Forgotten();
         KeyResult first = keys.result(command.slot, command.keyHigh, command.keyLow, claimTime);
         if (first instanceof KeyResult.Refused(Refusal refusal)) return new Reply.Refused(refusal, true);
-        if (first != null) return new Reply.Posted(journal.read(first.position()), true);
+        if (first != null) return new Reply.Located(first.position(), true);
         Reply reply = executeFirst(command, claimTime);
         if (positionOf(reply) != 0) posted(command, claimTime, positionOf(reply));
         return reply;
@@ -164,13 +164,14 @@ final class KeyedOrders {
         return switch (keys.result(key, claimTime)) {
             case KeyResult.Refused refused -> new Reply.Refused(refused.refusal(), true);
             case null -> Reply.ABSENT;
-            case KeyResult posted -> new Reply.Found(journal.track(journal.read(posted.position())));
+            case KeyResult posted -> new Reply.Located(posted.position(), true);
         };
     }
 
     /** The position of a reply's transaction, or 0 if it has none. */
     private static long positionOf(Reply reply) {
         if (reply instanceof Reply.Paid paid) return paid.position();
+        if (reply instanceof Reply.Located located) return located.position();
         return reply instanceof Reply.Posted posted ? posted.recorded().position() : 0;
     }
 

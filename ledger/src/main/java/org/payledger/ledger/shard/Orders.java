@@ -106,8 +106,11 @@ final class Orders {
         Reply obstacle = postings.unusable(legs, PAYMENT_KINDS, aids);
         legs.keep(PAYMENT_LEGS);
         if (obstacle == null && hold == null) obstacle = postings.unfunded(legs, Postings.VOLUNTARY, aids);
-        if (obstacle == null) postings.post(journal.begin(order, hold), legs);
-        return obstacle;
+        if (obstacle != null) return obstacle;
+        if (hold == null && header.follows(RuleVersion.V0_4)) postings.postShort(order, legs);
+        else
+            postings.post(journal.begin(order, hold), legs);
+        return null;
     }
 
     private Reply hold(Order.Hold order, List<Aid> aids) {

@@ -3,7 +3,6 @@ package org.payledger.ledger.shard;
 import java.util.ArrayList;
 import java.util.List;
 import org.payledger.ledger.model.Anomaly;
-import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.PaymentState;
@@ -46,9 +45,8 @@ final class OverduePayments {
         List<Long> pending = new ArrayList<>();
         long upTo = header.overduePosition;
         for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
-            Recorded next = journal.read(upTo + 1);
-            if (header.clock - next.time() <= rules.pendingMicros()) break;
-            if (isSilent(next)) pending.add(next.position());
+            if (header.clock - journal.head(upTo + 1).time <= rules.pendingMicros()) break;
+            if (isSilent(upTo + 1)) pending.add(upTo + 1);
         }
         return upTo == header.overduePosition ? Reply.ABSENT : new Reply.Overdue(pending, upTo);
     }
@@ -56,8 +54,7 @@ final class OverduePayments {
     Reply flag(Command.FlagOverdue command) {
         if (command.upTo() > journal.lastPosition()) return Reply.ABSENT;
         for (long position : command.positions()) {
-            Recorded payment = journal.read(position);
-            if (isSilent(payment)) anomalies.raise(payment, Matter.OVERDUE);
+            if (isSilent(position)) anomalies.raise(journal.read(position), Matter.OVERDUE);
         }
         header.overduePosition = Math.max(header.overduePosition, command.upTo());
         return Reply.OK;
@@ -96,11 +93,11 @@ final class OverduePayments {
         return header.openAnomalies(Anomaly.Kind.PENDING_TOO_LONG) >= MAX_OPEN;
     }
 
-    private boolean isSilent(Recorded recorded) {
-        if (!(recorded.cause() instanceof Cause.Payment)) return false;
-        Sequel sequel = journal.track(recorded).sequel();
+    private boolean isSilent(long position) {
+        if (!journal.head(position).isPayment) return false;
+        Sequel sequel = journal.sequel(position);
         return sequel == null || (sequel instanceof Sequel.Totalled(PaymentState state, _)
-                && isSilent(new Binding(state, PaymentTerms.of(recorded).amount())));
+                && isSilent(new Binding(state, PaymentTerms.of(journal.read(position)).amount())));
     }
 
     private static boolean isSilent(Binding binding) {

@@ -24,8 +24,10 @@ import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.store.Store;
 
 /**
@@ -64,11 +66,16 @@ final class Payments {
         rows = new PaymentRows(store);
     }
 
+    Reply notify(SuccessNotice notice) {
+        if (journal.isPending(notice) && header.follows(RuleVersion.V0_4)) return confirm(notice.position);
+        Command.Deliver command = notice.command();
+        return notify(command.payment(), command.notice(), command.aids());
+    }
+
     Reply notify(TransactionId id, Notice notice, List<Aid> aids) {
-        Cause.Earlier untouched = onlyConfirms(notice) && header.follows(RuleVersion.V0_4)
-                ? journal.untouchedPayment(id)
-                : null;
-        if (untouched != null) return confirm(untouched);
+        if (onlyConfirms(notice) && header.follows(RuleVersion.V0_4) && journal.isUntouchedPayment(id)) {
+            return confirm(id.position());
+        }
         Tracked payment = journal.findPayment(id);
         // Nothing can take the place of an id that has no key, so an operator must hear of its notice.
         if (payment == null && id.keyPrefix() != KeyHash.NO_PREFIX && journal.hasLost(id)) return new Reply.Lost();
@@ -80,7 +87,7 @@ final class Payments {
         if (!header.follows(RuleVersion.V0_4) && notice instanceof Notice.Plain(Fact fact, _)) {
             return old.apply(tracked, fact, aids);
         }
-        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(journal.earlier(tracked.recorded()));
+        if (tracked.sequel() == null && onlyConfirms(notice)) return confirm(tracked.recorded().position());
         Stored payment = load(tracked);
         boolean misfit = misfit(payment, notice);
         // A fact that 0.3.0 parked may assume other terms. That the payment was collected is true in any case.
@@ -170,9 +177,8 @@ final class Payments {
     }
 
     /** Most payments only ever get this one fact, which moves no money and needs no totals. */
-    private Reply confirm(Cause.Earlier payment) {
-        long position = journal.append(new Cause.Notification(payment, Fact.SUCCEEDED)) - payment.positions();
-        journal.setSequel(position, new Sequel.Known(Facts.SUCCEEDED, List.of(payment.positions())));
+    private Reply confirm(long position) {
+        journal.confirm(position);
         overdue.heardOf(position);
         return Reply.OK;
     }

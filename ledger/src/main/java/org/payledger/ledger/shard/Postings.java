@@ -18,6 +18,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Need;
+import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -139,15 +140,26 @@ final class Postings {
 
     /** Ends the record that the journal has begun with the posting's entries, and returns its position. */
     long post(Encoder record, Posting legs) {
+        record.writeInt(legs.size());
+        return post(record, legs, true);
+    }
+
+    /** Posts a payment that has no hold. */
+    void postShort(PaymentOrder order, Posting legs) {
+        post(journal.beginShort(order), legs, false);
+    }
+
+    private long post(Encoder record, Posting legs, boolean inFull) {
         Checks.invariant(legs.isBalanced(), "a transaction sums to zero", legs);
         long position = journal.lastPosition() + 1;
-        record.writeInt(legs.size());
         for (int i = 0; i < legs.size(); i++) {
             Posting.Line leg = legs.line(i);
             Account account = accountOf(leg);
-            account.writeId(record);
-            record.writeString(leg.currency);
-            record.writeLong(leg.amount);
+            if (inFull) {
+                account.writeId(record);
+                record.writeString(leg.currency);
+                record.writeLong(leg.amount);
+            }
             record.writeLong(leg.inHistory && account.lastPosition != 0 ? position - account.lastPosition : 0);
         }
         journal.end();

@@ -24,13 +24,14 @@ public final class Prefetcher {
     private final Moves moves;
     private final ReadSet readSet;
 
-    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Territory territory, Moves moves) {
+    Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Territory territory,
+            Journal journal, Moves moves) {
         this.territory = territory;
         this.shard = shard;
         this.guard = guard;
         this.header = header;
         this.moves = moves;
-        readSet = new ReadSet(store);
+        readSet = new ReadSet(store, journal::isPending);
     }
 
     /**

@@ -4,6 +4,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
@@ -13,6 +14,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Sequel;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Aid;
@@ -20,6 +22,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.PaymentOrder;
+import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
@@ -45,7 +48,9 @@ final class ReadSet {
     record Row(Table table, byte[] key) {}
 
     private final StoreReader store;
+    private final Predicate<SuccessNotice> pending;
     private final boolean mayWait;
+    private final SuccessNotice success = new SuccessNotice();
     private final Keys[] keys = new Keys[Table.values().length];
     private final Slice found = new Slice();
     private final Keys single = new Keys();
@@ -57,12 +62,14 @@ final class ReadSet {
     /** Whether the way from one row to the next has led to the disk, since this was last cleared. */
     private boolean blocked;
 
-    ReadSet(StoreReader store) {
-        this(store, false);
+    /** @param pending tells the notices that read nothing */
+    ReadSet(StoreReader store, Predicate<SuccessNotice> pending) {
+        this(store, pending, false);
     }
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
-    private ReadSet(StoreReader store, boolean mayWait) {
+    private ReadSet(StoreReader store, Predicate<SuccessNotice> pending, boolean mayWait) {
+        this.pending = pending;
         this.store = store;
         this.mayWait = mayWait;
         Arrays.setAll(keys, _ -> new Keys());
@@ -86,6 +93,8 @@ final class ReadSet {
             while (in.hasMore()) {
                 if (keyed.read(in)) {
                     add(keyed, tenure, parked);
+                } else if (success.read(in)) {
+                    if (!pending.test(success)) add(success.command());
                 } else {
                     add(Frames.COMMANDS.read(in));
                 }
@@ -106,7 +115,7 @@ final class ReadSet {
 
     /** Reads what is missing from a view. Returns the commands whose reads only applying them can tell. */
     static List<Command> fetch(Missing missing, StoreReader view) {
-        ReadSet reads = new ReadSet(view, true);
+        ReadSet reads = new ReadSet(view, _ -> false, true);
         missing.rows.forEach(row -> reads.follow(row.table, row.key, row.key.length));
         List<Command> unforeseen = missing.commands.stream().filter(command -> !reads.foresee(command)).toList();
         for (Table table : TABLES) {
@@ -226,7 +235,9 @@ final class ReadSet {
     /** For a command that may post to the accounts of an earlier transaction. */
     private boolean foreseePosting(long position) {
         if (!isWarm(position, false)) return true;
-        Transaction earlier = Transaction.CODEC.decode(store.read(position));
+        byte[] record = store.read(position);
+        if (record[0] == ShortRecords.SUCCESS) return true;
+        Transaction earlier = Transaction.CODEC.decode(record);
         earlier.entries().forEach(entry -> addAccount(entry.account()));
         if (earlier.cause() instanceof Cause.Hold hold) {
             List.of(hold.customer(), hold.merchant(), Accounts.fees(hold.currency())).forEach(this::addAccount);

@@ -4,26 +4,42 @@ import java.util.ArrayDeque;
 import org.payledger.ledger.codec.Encoder;
 
 /**
- * Notes the account rows that are replaced, so that the audit need not fetch them from disk again. It takes notes only
- * after it has been asked for some, and until they fill their space.
+ * Notes each account row that is replaced and the one that replaces it, so that the audit need not look for either. It
+ * takes notes only after it has been asked for some, and until they fill their space.
  */
-final class ReplacedRows {
+public final class ReplacedRows {
+    /**
+     * Each note is a key, the old row, how many bytes of that the new row starts with, and the rest of the new row. A new
+     * account's old row is empty.
+     *
+     * @param after the journal position after which they are complete
+     * @param overflowed whether earlier ones were dropped for lack of space
+     */
+    public record Notes(long after, boolean overflowed, Encoder rows) {}
+
     private static final int MAX_BYTES = 32 << 20;
+    private static final int FIRST_BYTES = 1 << 10;
+    private static final long NOT_NOTING = -1;
 
     /** Covers the notes of the writes that came before any journal record after a position. */
     private record Page(long position, int length) {}
 
-    /** One array is used throughout, since notes live long enough for the collector to copy them more than once. */
-    private final Encoder notes = new Encoder(1 << 10);
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
+    /** It and its taker's take turns, since notes live long enough for the collector to copy them more than once. */
+    private Encoder notes = new Encoder(0);
     private int pageBytes;
-    private boolean noting;
+    private boolean overflowed;
+    private long after = NOT_NOTING;
+
+    ReplacedRows() {}
 
     /** Called before an account's row is written. */
-    void note(Account account) {
-        if (!noting) return;
+    void note(Account account, Encoder row) {
+        if (after == NOT_NOTING) return;
         notes.writeBytes(account.bytes, 0, account.keyLength);
         notes.writeBytes(account.bytes, account.keyLength, account.storedLength);
+        notes.writeInt(account.headLength);
+        notes.writeBytes(row.array(), account.headLength, row.size() - account.headLength);
     }
 
     /** Called whenever the clock moves, with the journal's last position. */
@@ -32,22 +48,37 @@ final class ReplacedRows {
         pages.add(new Page(position, notes.size() - pageBytes));
         pageBytes = notes.size();
         if (pageBytes <= MAX_BYTES) return;
-        noting = false;
-        pages.clear();
-        notes.truncate(0);
-        pageBytes = 0;
+        stop();
+        overflowed = true;
     }
 
     /** See {@link Shard#takeReplacedRows}. */
-    int take(long position, Encoder into) {
-        int taken = 0;
+    Notes take(long position, long lastPosition, Encoder spare) {
+        endPage(lastPosition);
+        spare.truncate(0);
+        boolean dropped = overflowed;
+        overflowed = false;
+        if (after == NOT_NOTING) {
+            after = lastPosition;
+            notes = new Encoder(FIRST_BYTES);
+        }
+        if (after > position || position > lastPosition) return new Notes(position, dropped, spare);
+        int length = 0;
         while (!pages.isEmpty() && pages.getFirst().position <= position)
-            taken += pages.removeFirst().length;
-        into.writeRaw(notes.array(), 0, taken);
-        System.arraycopy(notes.array(), taken, notes.array(), 0, notes.size() - taken);
-        notes.truncate(notes.size() - taken);
-        pageBytes -= taken;
-        noting = true;
+            length += pages.removeFirst().length;
+        Notes taken = new Notes(after, dropped, notes);
+        spare.writeRaw(notes.array(), length, notes.size() - length);
+        notes.truncate(length);
+        notes = spare;
+        pageBytes -= length;
+        after = position;
         return taken;
+    }
+
+    void stop() {
+        after = NOT_NOTING;
+        pages.clear();
+        notes = new Encoder(0);
+        pageBytes = 0;
     }
 }

@@ -36,12 +36,14 @@ final class Resends {
     /** Takes the reply to the frame's next call, and returns it as its caller should see it. */
     Reply next(Reply reply) {
         call++;
+        if (reply instanceof Reply.Claimed || reply instanceof Reply.Ok) return reply;
         if (reply instanceof Reply.Paid) {
             isOwn(false);
             return reply;
         }
         return switch (reply) {
             case Reply.Posted posted when isOwn(posted.replayed()) -> new Reply.Posted(posted.recorded(), false);
+            case Reply.Located located when isOwn(located.replayed()) -> new Reply.Located(located.position(), false);
             case Reply.Refused refused when isOwn(refused.replayed()) -> new Reply.Refused(refused.refusal(), false);
             case Reply.Created created when isOwn(created.replayed()) -> new Reply.Created(false);
             default -> reply;

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
@@ -111,10 +112,13 @@ public final class RowKeys {
     }
 
     public static byte[] position(long position) {
-        byte[] key = new byte[POSITION_BYTES];
-        for (int i = 0; i < POSITION_BYTES; i++) {
-            key[i] = (byte) (position >>> (Byte.SIZE * (POSITION_BYTES - 1 - i)));
-        }
+        return position(new byte[POSITION_BYTES], position);
+    }
+
+    static byte[] position(byte[] key, long position) {
+        CHARS.set(key, 0, (char) (position >>> 32));
+        CHARS.set(key, 2, (char) (position >>> 16));
+        CHARS.set(key, 4, (char) position);
         return key;
     }
 
@@ -128,6 +132,15 @@ public final class RowKeys {
     static byte[] timed(byte[] prefix, long time, long position) {
         return ByteBuffer.allocate(prefix.length + Long.BYTES + POSITION_BYTES).put(prefix).putLong(time)
                 .put(position(position)).array();
+    }
+
+    /** Writes the key of a mark, which is {@link #marks} and then as for {@link #timed}. */
+    static void mark(Encoder out, Account account, long time, long position) {
+        out.writeRaw(account.bytes, SLOT_BYTES, account.keyLength - SLOT_BYTES);
+        out.writeByte(0);
+        out.writeFixed(time);
+        out.writeFixed(position << ((Long.BYTES - POSITION_BYTES) * Byte.SIZE));
+        out.truncate(out.size() - (Long.BYTES - POSITION_BYTES));
     }
 
     /** What the keys of an account's marks start with. */

@@ -48,7 +48,11 @@ record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder, Slice 
 
     /** Puts the value that has been written to the {@link #encoder}. */
     void putEncoded(byte[] key) {
-        store.put(table, key, key.length, encoder.array(), 0, encoder.size());
+        putEncoded(key, key.length);
+    }
+
+    void putEncoded(byte[] key, int keyLength) {
+        store.put(table, key, keyLength, encoder.array(), 0, encoder.size());
         encoder.truncate(0);
     }
 

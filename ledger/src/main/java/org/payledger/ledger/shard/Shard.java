@@ -29,6 +29,7 @@ import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Referral;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
 
@@ -71,7 +72,8 @@ public final class Shard {
     private final AccountReads accounts;
     private final Registers registers;
     private final KeyedCommand keyedCommand = new KeyedCommand();
-    private final Encoder replies = new Encoder(1 << 12);
+    private final SuccessNotice success = new SuccessNotice();
+    private final Replies replies;
     private final Resends resends = new Resends();
     private final TreeMap<Long, Runnable> cuts = new TreeMap<>();
 
@@ -105,10 +107,11 @@ public final class Shard {
         moveLog = new MoveLog(store, header, territory);
         moves = new Moves(store, header, territory, book, postings, keys, early, lost, moveLog);
         keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
-        keyedNotices = new KeyedNotices(header, keyed, payments, early, anomalies, oldParked, reuse);
+        keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, anomalies, oldParked, reuse);
         accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
-        prefetcher = new Prefetcher(this, rows, store, header, territory, moves);
+        replies = new Replies(header, journal, payments, holds);
+        prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves);
     }
 
     public Prefetcher prefetcher() {
@@ -161,13 +164,13 @@ public final class Shard {
             header.ageing.follow(header.clock, stamp + 1);
             arriveAt(stamp + 1);
         }
-        if (reply) Frames.start(replies);
+        if (reply) replies.start();
         while (in.hasMore()) {
-            Reply answer = resends.next(keyedCommand.read(in) ? apply(keyedCommand) : apply(Frames.COMMANDS.read(in)));
-            if (reply && replies.size() < Frames.FULL_REPLY_BYTES) Frames.REPLIES.write(replies, answer);
+            Reply answer = resends.next(applyNext(in));
+            if (reply && !replies.isFull()) replies.addToCommand(answer);
             book.saveIfFull();
         }
-        return reply ? Frames.finish(replies, header.clock) : NO_REPLY;
+        return reply ? replies.finish() : NO_REPLY;
     }
 
     public void end() {
@@ -183,17 +186,13 @@ public final class Shard {
     public byte[] read(byte[] frame) {
         Decoder in = new Decoder(frame);
         Frames.open(in);
-        Frames.start(replies);
+        replies.start();
         try {
-            while (in.hasMore() && replies.size() < Frames.FULL_REPLY_BYTES) {
-                Query query = Frames.QUERIES.read(in);
-                if (store.guarded && query.bulky()) throw new GuardedStore.WouldWait(true);
-                Frames.REPLIES.write(replies, query.asOf() > header.clock ? new Reply.Behind() : tryToAnswer(query));
-            }
-            return Frames.finish(replies, header.clock);
+            while (in.hasMore() && !replies.isFull())
+                answerNext(in);
+            return replies.finish();
         } finally {
             book.forget();
-            replies.truncate(0);
         }
     }
 
@@ -239,12 +238,15 @@ public final class Shard {
     }
 
     /**
-     * Appends the account rows that were replaced, up to a journal position at which a log entry ended: keys and rows in
-     * turn, oldest first. A new account's row is empty. The first call starts the notes. Returns their length in bytes.
+     * Hands over the notes of the account rows that were written, up to a journal position at which a log entry ended. The
+     * first call starts them.
+     *
+     * @param spare where the next notes are to be written, or null to stop taking them
      */
-    public int takeReplacedRows(long position, Encoder into) {
-        book.replaced.endPage(journal.lastPosition());
-        return book.replaced.take(position, into);
+    public ReplacedRows.Notes takeReplacedRows(long position, @Nullable Encoder spare) {
+        var notes = book.replaced.take(position, journal.lastPosition(), spare == null ? new Encoder(0) : spare);
+        if (spare == null) book.replaced.stop();
+        return notes;
     }
 
     private void leaveFor(long time) {
@@ -262,6 +264,11 @@ public final class Shard {
         book.replaced.endPage(journal.lastPosition());
         store.advance(time, Math.max(0, keys.horizon()), keyLifeMicros);
         journal.sealIfDue();
+    }
+
+    private Reply applyNext(Decoder in) {
+        if (keyedCommand.read(in)) return apply(keyedCommand);
+        return success.read(in) ? payments.notify(success) : apply(Frames.COMMANDS.read(in));
     }
 
     private Reply apply(KeyedCommand command) {
@@ -348,12 +355,20 @@ public final class Shard {
     }
 
     /** A query that meets a wrong row must not fail the others in its frame. What the store throws fails them all. */
-    private Reply tryToAnswer(Query query) {
+    private void answerNext(Decoder in) {
+        int start = in.position();
+        int written = replies.out().size();
         try {
-            return answer(query);
+            if (accounts.outlineWhole(in, replies.out())) return;
+            Query query = Frames.QUERIES.read(in);
+            if (store.guarded && query.bulky()) throw new GuardedStore.WouldWait(true);
+            replies.addToQuery(query.asOf() > header.clock ? new Reply.Behind() : answer(query));
         } catch (MalformedException | NullPointerException | IndexOutOfBoundsException | ClassCastException e) {
-            return new Reply.Failed(
-                    query.getClass().getSimpleName() + " failed on shard " + territory.shard + ": " + e);
+            in.rewind(start);
+            // This throws again if it is the frame that is wrong.
+            String kind = Frames.QUERIES.read(in).getClass().getSimpleName();
+            replies.out().truncate(written);
+            replies.addToQuery(new Reply.Failed(kind + " failed on shard " + territory.shard + ": " + e));
         }
     }
 
@@ -363,14 +378,10 @@ public final class Shard {
             case Query.PartOf(String id) -> spans.part(id);
             case Query.OutlineOf(String id) -> territory.asHome(id, () -> accounts.outline(id));
             case Query.SharesOf(List<String> ids) -> spans.shares(ids);
-            case Query.Find(TransactionId id) -> {
-                Recorded found = journal.find(id);
-                yield found == null
-                        ? Reply.ABSENT
-                        : payments.viewed(new Reply.Found(holds.asOfNow(journal.track(found))));
-            }
+            case Query.Find(TransactionId id) ->
+                journal.has(id) ? new Reply.Located(id.position(), true) : Reply.ABSENT;
             case Query.FindSmall find -> payments.findSmall(find);
-            case Query.FindKey(KeyHash key, long claimTime) -> payments.viewed(keyed.find(key, claimTime));
+            case Query.FindKey(KeyHash key, long claimTime) -> keyed.find(key, claimTime);
             case Query.ClaimOf(long keyPrefix) -> keyed.claimOf(keyPrefix);
             case Query.BalanceAt(String id, long asOf) -> accounts.balanceAt(id, asOf);
             case Query.Homes homes -> accounts.homes(homes);

@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.codec.Codec;
@@ -47,11 +48,13 @@ final class AccountTest {
 
     /** It holds with or without the compiler's help. */
     @Test
-    void aPaymentAllocatesLittleMoreThanItsReply() {
+    void theCommonCallsAllocateLittleMoreThanTheirReplies() {
         ShardBenchmark load = new ShardBenchmark(new ThinStore(50_000), 1000);
-        load.run(1);
+        // The cache of pending payments grows in these.
+        load.run(2);
         load.run(3);
-        assertThat(load.allocated[ShardBenchmark.Kind.ONE_STEP.ordinal()] / (3 * ShardBenchmark.CALLS)).isLessThan(200);
+        assertThat(EnumSet.complementOf(EnumSet.of(ShardBenchmark.Kind.CREATE))).allSatisfy(kind -> assertThat(
+                load.allocated[kind.ordinal()] / (3 * ShardBenchmark.CALLS)).as("%s", kind).isLessThan(100));
     }
 
     private long number() {

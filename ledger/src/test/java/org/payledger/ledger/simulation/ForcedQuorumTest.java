@@ -29,8 +29,8 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
-import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -197,7 +197,7 @@ final class ForcedQuorumTest {
             Map<String, Long> balances = new TreeMap<>();
             for (SimulatedShard shard : world.shards) {
                 for (long position = 1; position <= shard.store.lastPosition(); position++) {
-                    for (Entry entry : Transaction.CODEC.decode(shard.store.read(position)).entries()) {
+                    for (Entry entry : ShortRecords.read(shard.store::read, position).entries()) {
                         balances.merge(entry.account(), entry.amount(), Long::sum);
                     }
                 }
@@ -227,7 +227,7 @@ final class ForcedQuorumTest {
                 }
             });
             long made = world.shards.stream().flatMap(shard -> LongStream.rangeClosed(1, shard.store.lastPosition())
-                    .mapToObj(position -> Transaction.CODEC.decode(shard.store.read(position)).cause()))
+                    .mapToObj(position -> ShortRecords.read(shard.store::read, position).cause()))
                     .filter(cause -> cause instanceof Cause.Payment || cause instanceof Cause.Transfer).count();
             assertThat(results).hasSize((int) made);
         }

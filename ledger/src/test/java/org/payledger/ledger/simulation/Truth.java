@@ -13,7 +13,7 @@ import java.util.function.ToIntFunction;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.store.MemoryStore;
 
@@ -132,7 +132,7 @@ final class Truth {
             MemoryStore store = world.shards.get(shard).store;
             while (positions[shard] < store.lastPosition()) {
                 long position = ++positions[shard];
-                add(new Recorded(shard, position, Transaction.CODEC.decode(store.read(position))));
+                add(new Recorded(shard, position, ShortRecords.read(store::read, position)));
             }
         }
     }

@@ -23,6 +23,7 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.protocol.Command;
@@ -208,7 +209,7 @@ public final class World {
     public long mostRecordsOfOneTime(int shard) {
         Store store = store(shard);
         return Collections.max(LongStream.rangeClosed(1, store.lastPosition())
-                .mapToObj(position -> Transaction.CODEC.decode(store.read(position)))
+                .mapToObj(position -> ShortRecords.read(store::read, position))
                 .filter(record -> !(record.cause() instanceof Cause.Hold))
                 .collect(Collectors.groupingBy(Transaction::time, Collectors.counting())).values());
     }

@@ -98,9 +98,11 @@ public final class Auditor implements AutoCloseable {
                 watch(shard).interrupt();
                 watch(shard).restartScrub();
             } catch (DamagedStore damage) {
-                LOG.error("The audit found shard {} damaged", shard, damage);
+                // It runs on until a sound peer can rebuild it, so the damage may be met in every round.
+                watch(shard).findings().add(Finding.Kind.UNREADABLE, "the store",
+                        "cannot be read: " + damage.getMessage());
                 site.halt(shard, damage);
-                forget(shard);
+                watch(shard).interrupt();
             } catch (RuntimeException e) {
                 watch(shard).findings().add(Finding.Kind.UNREADABLE, "the store", "stopped the audit: " + e);
                 watch(shard).interrupt();

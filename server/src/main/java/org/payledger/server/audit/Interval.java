@@ -1,54 +1,53 @@
 package org.payledger.server.audit;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.ReplacedRows;
 import org.payledger.ledger.shard.RowKeys;
-import org.payledger.ledger.store.Keys;
-import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
-import org.payledger.storage.StoreView;
 
 /**
- * A view, and what has followed it. Each account must have changed by exactly its entries. One {@link Sketch} takes the
- * rows that were replaced, plus the entries, less the rows at the end, and so keeps no object for an account. If it is not
- * zero, only the two views can prove a fault, and the records between them are read again to find it.
+ * The records of one round, and the account rows that were written with them. Each account must have changed by exactly
+ * its entries. One {@link Sketch} takes the entries less the changes, so both are read once, in order, and nothing is
+ * kept for an account. Only if it is not zero are they read again, to name the accounts.
  */
-final class Interval implements AutoCloseable {
-    private static final int PREFETCHED = 64;
+final class Interval {
+    /** The accounts of the last notes, about a hundred, are also looked up, to see that the store holds what was noted. */
+    private static final int LOOKED_UP_BYTES = 8 << 10;
 
-    private final StoreView start;
-    private final long startNanos;
+    /** An account's first and last row. */
+    private record Change(byte[] before, byte[] after) {}
+
     private final Findings findings;
-    private final RewrittenAccounts rewritten;
     private final Sketch sketch = new Sketch(1);
-    private final StoredAccount row;
-    private final Slice value = new Slice();
-    private byte[] key = {};
+    private final long start;
+    private final Encoder notes;
+    private final Decoder in;
+    private final StoredAccount before;
+    private final StoredAccount after;
+    // Where the parts of the present note lie.
+    private int keyAt;
+    private int keyLength;
+    private int oldAt;
+    private int oldLength;
+    private int sharedLength;
+    private int restAt;
+    private int restLength;
 
-    Interval(StoreView start, long startNanos, RewrittenAccounts rewritten, Findings findings) {
-        this.start = start;
-        this.startNanos = startNanos;
+    Interval(ReplacedRows.Notes replaced, Findings findings) {
         this.findings = findings;
-        this.rewritten = rewritten;
-        row = new StoredAccount(findings);
-        rewritten.clear();
-    }
-
-    StoreView start() {
-        return start;
-    }
-
-    long startNanos() {
-        return startNanos;
-    }
-
-    int accounts() {
-        return rewritten.keys().count();
+        start = replaced.after();
+        notes = replaced.rows();
+        in = new Decoder(notes.array(), 0, notes.size());
+        before = new StoredAccount(findings);
+        after = new StoredAccount(findings);
     }
 
     /** Takes the records that follow the start. */
@@ -56,67 +55,79 @@ final class Interval implements AutoCloseable {
         return sketch;
     }
 
-    /** Takes some of {@link Site#takeReplacedRows}. An account's first is its row at the start. */
-    void note(Encoder replaced) {
-        byte[] bytes = replaced.array();
-        for (Decoder in = new Decoder(bytes, 0, replaced.size()); in.hasMore();) {
-            int keyLength = in.readLength();
-            int keyAt = in.skip(keyLength);
-            int rowLength = in.readLength();
-            int rowAt = in.skip(rowLength);
-            long hash = sketch.hash(row.name(bytes, keyAt, keyLength).id);
-            if (rewritten.add(hash, bytes, keyAt, keyLength) && rowLength > 0 && row.load(bytes, rowAt, rowLength)) {
-                sketch.add(0, row);
-                if (row.received().signum() != 0) rewritten.setReceivedAtStart(hash, row.received());
-            }
-        }
-    }
-
-    /** It must have been given everything up to the end of the later view. */
+    /** Its sink must have been given everything up to the end of the view. */
     void check(StoreReader end, Rights rights) {
-        Keys all = rewritten.keys();
-        Keys some = new Keys();
-        for (int first = 0; first < all.count(); first += PREFETCHED) {
-            some.clear();
-            for (int i = first; i < Math.min(first + PREFETCHED, all.count()); i++)
-                some.add(all.bytes(), all.offset(i), all.length(i));
-            end.prefetch(Table.ACCOUNTS, some);
-            for (int i = 0; i < some.count(); i++)
-                subtractRow(end, some.bytes(), some.offset(i), some.length(i), rights);
+        Map<String, Exact> receivers = new HashMap<>();
+        int lookedUpFrom = 0;
+        while (next()) {
+            if (in.position() < notes.size() - LOOKED_UP_BYTES) lookedUpFrom = in.position();
+            if (!load()) continue;
+            sketch.subtractChange(before, after);
+            rights.checkAlone(after);
+            if (after.hasReceivedSince(before)) receivers.putIfAbsent(after.name(), before.received());
         }
-        if (!sketch.agrees(0)) checkEach(end, rights);
+        if (!sketch.agrees(0)) name(end);
+        changesFrom(lookedUpFrom)
+                .forEach((account, change) -> Tallies.check(account, null, decode(account, change.after),
+                        decode(account, end.get(Table.ACCOUNTS, RowKeys.account(account))), findings));
+        receivers.forEach((account, received) -> {
+            byte[] key = RowKeys.account(account);
+            byte[] row = end.get(Table.ACCOUNTS, key);
+            if (row != null && after.name(key, 0, key.length).load(row, 0, row.length))
+                rights.check(end, after, received);
+        });
     }
 
-    private void subtractRow(StoreReader end, byte[] keys, int from, int length, Rights rights) {
-        if (key.length < length) key = Arrays.copyOf(key, 2 * length);
-        System.arraycopy(keys, from, key, 0, length);
-        if (!end.find(Table.ACCOUNTS, key, length, value)) return;
-        if (!row.name(key, 0, length).load(value.bytes, value.offset, value.length)) return;
-        sketch.subtract(0, row);
-        rights.check(end, row,
-                row.received().signum() == 0 ? Exact.ZERO : rewritten.receivedAtStart(sketch.hash(row.id)));
+    private boolean next() {
+        if (!in.hasMore()) return false;
+        keyLength = in.readLength();
+        keyAt = in.skip(keyLength);
+        oldLength = in.readLength();
+        oldAt = in.skip(oldLength);
+        sharedLength = in.readInt();
+        restLength = in.readLength();
+        restAt = in.skip(restLength);
+        return true;
     }
 
-    private void checkEach(StoreReader end, Rights rights) {
+    private boolean load() {
+        byte[] bytes = notes.array();
+        before.name(bytes, keyAt, keyLength);
+        after.name(bytes, keyAt, keyLength);
+        if (oldLength == 0) before.clear();
+        else if (!before.load(bytes, oldAt, oldLength)) return false;
+        if (sharedLength == 0) return after.load(bytes, restAt, restLength);
+        return after.loadAfterHead(before, sharedLength, bytes, restAt, restLength);
+    }
+
+    private void name(StoreReader end) {
         Tallies tallies = new Tallies();
-        new JournalReader(findings.fresh(), start).readTo(end, Long.MAX_VALUE, tallies);
-        for (Tallies.Tally tally : tallies.all()) {
-            byte[] rowKey = RowKeys.account(tally.account);
-            byte[] stored = end.get(Table.ACCOUNTS, rowKey);
-            AccountRow before = decode(tally.account, start.get(Table.ACCOUNTS, rowKey));
-            Tallies.check(tally.account, tally, before, decode(tally.account, stored), findings);
-            if (stored != null && row.name(rowKey, 0, rowKey.length).load(stored, 0, stored.length)) {
-                rights.check(end, row, before == null ? Exact.ZERO : before.counters().received());
-            }
+        JournalReader.after(start, findings.fresh()).readTo(end, Long.MAX_VALUE, tallies);
+        changesFrom(0).forEach((account, change) -> Tallies.check(account, tallies.remove(account),
+                decode(account, change.before), decode(account, change.after), findings));
+        for (Tallies.Tally unwritten : tallies.all()) {
+            AccountRow row = decode(unwritten.account, end.get(Table.ACCOUNTS, RowKeys.account(unwritten.account)));
+            Tallies.check(unwritten.account, unwritten, row, row, findings);
         }
+    }
+
+    private Map<String, Change> changesFrom(int offset) {
+        Map<String, Change> changes = new LinkedHashMap<>();
+        Encoder row = new Encoder(128);
+        for (in.rewind(offset); next();) {
+            row.writeRaw(notes.array(), oldAt, oldLength);
+            byte[] old = row.take();
+            row.writeRaw(old, 0, sharedLength);
+            row.writeRaw(notes.array(), restAt, restLength);
+            changes.merge(after.name(notes.array(), keyAt, keyLength).name(), new Change(old, row.take()),
+                    (first, last) -> new Change(first.before, last.after));
+        }
+        return changes;
     }
 
     private @Nullable AccountRow decode(String account, byte @Nullable [] stored) {
-        return AccountRows.decode(AccountRows.ROW, account, stored, findings);
-    }
-
-    @Override
-    public void close() {
-        start.close();
+        return stored == null || stored.length == 0
+                ? null
+                : AccountRows.decode(AccountRows.ROW, account, stored, findings);
     }
 }

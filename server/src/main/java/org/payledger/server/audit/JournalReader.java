@@ -9,12 +9,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Total;
-import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
@@ -22,6 +23,7 @@ import org.payledger.ledger.store.StoreReader;
 /** Reads a journal in order, through any number of views. Checks each transaction's sum, and the hash chain. */
 final class JournalReader {
     private static final int MAX_BROKEN_STRETCHES = 4;
+    private static final int HASHED_BYTES = 4096;
 
     /** The positions from {@code first} to {@code last}, both included. */
     record Stretch(long first, long last) {}
@@ -29,13 +31,14 @@ final class JournalReader {
     /** Is shown each transaction, without its entries or a payment's metadata. */
     @FunctionalInterface
     interface Observer {
-        Observer NONE = (_, _, _, _) -> {};
 
         void observe(StoreReader view, long position, long time, Cause cause);
     }
 
     private final Findings findings;
-    private final Observer observer;
+    private final @Nullable Observer observer;
+    /** Each call to the digest has a cost of its own, so records wait here for company. */
+    private final Encoder unhashed = new Encoder(2 * HASHED_BYTES);
     private final Slice bytes = new Slice();
     private final JournalRecord record = new JournalRecord();
     private final MessageDigest run = Hashes.sha256();
@@ -47,7 +50,7 @@ final class JournalReader {
     private boolean inRun;
 
     /** Starts at the beginning, and shows every transaction to the observer. */
-    JournalReader(Findings findings, Observer observer) {
+    JournalReader(Findings findings, @Nullable Observer observer) {
         this.findings = findings;
         this.observer = observer;
         this.chain = new byte[run.getDigestLength()];
@@ -55,10 +58,17 @@ final class JournalReader {
 
     /** Starts at the end of a view, taking what came before on trust. */
     JournalReader(Findings findings, StoreReader view) {
-        this(findings, Observer.NONE);
+        this(findings, (Observer) null);
         chain = Header.read(view).chain();
         position = view.lastPosition();
         vouchedPosition = position;
+    }
+
+    /** Starts anywhere, only to read the figures. What it finds about the chain means nothing. */
+    static JournalReader after(long position, Findings findings) {
+        JournalReader reader = new JournalReader(findings, (Observer) null);
+        reader.position = position;
+        return reader;
     }
 
     long position() {
@@ -73,7 +83,7 @@ final class JournalReader {
     /** The record at a position, or null if its bytes are not one. */
     static @Nullable Recorded recordAt(StoreReader view, int shard, long position) {
         try {
-            return new Recorded(shard, position, Transaction.CODEC.decode(view.read(position)));
+            return new Recorded(shard, position, ShortRecords.read(view::read, position));
         } catch (MalformedException e) {
             return null;
         }
@@ -102,21 +112,22 @@ final class JournalReader {
         try {
             record.readHead(bytes);
             if (withLegs) record.readLegs();
-            enter(record.time(), record.cause());
+            enter(record.time(), record.seal());
         } catch (MalformedException _) {
             findings.add(Finding.Kind.UNREADABLE, "the record at position " + position, "is not a transaction");
             readable = false;
         }
-        if (!inRun) run.update(chain);
+        if (!inRun) unhashed.writeRaw(chain, 0, chain.length);
         inRun = true;
-        run.update(bytes.bytes, bytes.offset, bytes.length);
+        unhashed.writeRaw(bytes.bytes, bytes.offset, bytes.length);
+        if (unhashed.size() >= HASHED_BYTES) hash();
         return readable;
     }
 
-    private void enter(long time, Cause cause) {
+    private void enter(long time, Cause.@Nullable Seal seal) {
         if (time != runTime) endRun();
         runTime = time;
-        if (cause instanceof Cause.Seal seal) vouch(seal.chain(), seal.totals(), position - 1);
+        if (seal != null) vouch(seal.chain(), seal.totals(), position - 1);
     }
 
     private boolean finish(StoreReader view) {
@@ -129,11 +140,19 @@ final class JournalReader {
     }
 
     private void endRun() {
-        if (inRun) chain = run.digest();
+        if (!inRun) return;
+        hash();
+        chain = run.digest();
         inRun = false;
     }
 
+    private void hash() {
+        run.update(unhashed.array(), 0, unhashed.size());
+        unhashed.truncate(0);
+    }
+
     private void check(StoreReader view, Figure.Sink sink) {
+        if (record.isSuccess() && observer == null) return;
         Cause cause = record.cause();
         // The legs come first, since another read of the view may overwrite their ids.
         for (int i = 0; i < record.legCount(); i++) {
@@ -154,7 +173,7 @@ final class JournalReader {
         } else if (cause instanceof Cause.HoldEnd end) {
             release(view, end.hold(), sink);
         }
-        observer.observe(view, position, record.time(), cause);
+        if (observer != null) observer.observe(view, position, record.time(), cause);
     }
 
     /** Sums the amounts' halves apart, so that no values can wrap round to zero. */

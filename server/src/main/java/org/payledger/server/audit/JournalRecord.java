@@ -1,11 +1,16 @@
 package org.payledger.server.audit;
 
-import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.MalformedException;
+import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.store.Slice;
 
@@ -18,6 +23,8 @@ final class JournalRecord {
     private static final Codec<Cause.Earlier> EARLIER = Codec.of(Cause.Earlier.class);
     private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
     private static final Cause PAYMENT_WITHOUT_HOLD = new Cause.Payment(Metadata.NONE, null);
+
+    private static final int FULL = -1;
 
     /** One entry. Its account's id is good for as long as the record's bytes are. */
     static final class Leg {
@@ -32,10 +39,23 @@ final class JournalRecord {
     private Cause cause = PAYMENT_WITHOUT_HOLD;
     private Leg[] legs = {};
     private int legCount;
+    /** The first byte of a short form, or {@link #FULL}. */
+    private int form;
+    private long successBack;
+    private String feesCurrency = "";
+    private byte[] fees = {};
 
     /** Reads the time and the cause. */
     void readHead(Slice bytes) {
         in.reset(bytes.bytes, bytes.offset, bytes.length);
+        form = in.skipIf(ShortRecords.PAYMENT)
+                ? ShortRecords.PAYMENT
+                : in.skipIf(ShortRecords.SUCCESS) ? ShortRecords.SUCCESS : FULL;
+        if (form != FULL) {
+            time = in.readFixed();
+            cause = PAYMENT_WITHOUT_HOLD;
+            return;
+        }
         long first = in.readLong();
         in.readAdded(first);
         time = first < 0 ? ~first : first;
@@ -43,19 +63,25 @@ final class JournalRecord {
     }
 
     private Cause readPayment() {
+        skipMetadata();
+        return in.readBoolean() ? new Cause.Payment(Metadata.NONE, EARLIER.read(in)) : PAYMENT_WITHOUT_HOLD;
+    }
+
+    private void skipMetadata() {
         for (int texts = 2 * in.readLength(); texts > 0; texts--)
             in.skip(in.readLength());
-        return in.readBoolean() ? new Cause.Payment(Metadata.NONE, EARLIER.read(in)) : PAYMENT_WITHOUT_HOLD;
     }
 
     /** Reads what follows the head. */
     void readLegs() {
-        legCount = in.readLength();
-        for (int i = 0; i < legCount; i++) {
-            if (i == legs.length) addLeg();
+        legCount = form == FULL ? in.readLength() : form == ShortRecords.PAYMENT ? 3 : 0;
+        while (legs.length < legCount)
+            addLeg();
+        if (form == ShortRecords.PAYMENT) readShortPayment(legs[0], legs[1], legs[2]);
+        if (form == ShortRecords.SUCCESS) successBack = in.readLong();
+        for (int i = 0; form == FULL && i < legCount; i++) {
             Leg leg = legs[i];
-            int length = in.readLength();
-            leg.account.set(in.array(), in.skip(length), length);
+            readAccount(leg);
             leg.currency = in.readString();
             leg.amount = in.readLong();
             leg.back = in.readLong();
@@ -63,18 +89,52 @@ final class JournalRecord {
         in.requireEnd();
     }
 
+    private void readShortPayment(Leg customer, Leg merchant, Leg fee) {
+        String currency = in.readString();
+        if (!currency.equals(feesCurrency)) {
+            fees = Accounts.fees(currency).getBytes(StandardCharsets.UTF_8);
+            feesCurrency = currency;
+        }
+        skipMetadata();
+        readAccount(customer);
+        readAccount(merchant);
+        fee.account.set(fees, 0, fees.length);
+        long amount = in.readLong();
+        fee.amount = in.readLong();
+        customer.amount = -amount;
+        merchant.amount = amount - fee.amount;
+        in.readFixed();
+        for (int i = 0; i < legCount; i++) {
+            legs[i].currency = currency;
+            legs[i].back = in.readLong();
+        }
+    }
+
+    private void readAccount(Leg leg) {
+        int length = in.readLength();
+        leg.account.set(in.array(), in.skip(length), length);
+    }
+
     private void addLeg() {
-        legs = Arrays.copyOf(legs, legs.length + 1);
-        legs[legs.length - 1] = new Leg();
+        legs = Stream.concat(Stream.of(legs), Stream.generate(Leg::new).limit(legs.length + 3L)).toArray(Leg[]::new);
     }
 
     long time() {
         return time;
     }
 
-    /** A payment's comes without its metadata. */
+    /** Whether it is a payment's plain success, which has no legs and changes no figure. */
+    boolean isSuccess() {
+        return form == ShortRecords.SUCCESS;
+    }
+
+    Cause.@Nullable Seal seal() {
+        return cause instanceof Cause.Seal seal ? seal : null;
+    }
+
+    /** A payment's comes without its metadata, and a success names only its payment's position. */
     Cause cause() {
-        return cause;
+        return isSuccess() ? new Cause.Notification(new Cause.Earlier(successBack, 0, 0), Fact.SUCCEEDED) : cause;
     }
 
     int legCount() {

@@ -88,7 +88,7 @@ final class Pass {
             if (nextSlot < SlotMap.SLOTS) return false;
             if (suspects.isEmpty()) return true;
             limitSuspects();
-            second = new JournalReader(findings.fresh(), JournalReader.Observer.NONE);
+            second = JournalReader.after(0, findings.fresh());
         }
         if (!read(second, view, tallies, deadlineNanos)) return false;
         name(view);

@@ -43,21 +43,24 @@ final class Rights {
 
     /** Asks other shards only if the part has received more than {@code receivedBefore}. */
     void check(StoreReader view, StoredAccount row, Exact receivedBefore) {
-        Exact had = row.get(Figure.CREDITS).add(row.get(Figure.RELEASED)).add(row.received())
-                .add(Exact.valueOf(row.creditLimit));
-        Exact used = row.get(Figure.DEBITS).add(row.get(Figure.RESERVED)).add(row.given());
-        if (used.compareTo(had) > 0 && row.kind != AccountKind.FUNDING && row.kind != AccountKind.OWED) {
-            report(row.name(), "is overdrawn by " + used.subtract(had));
-        }
+        checkAlone(row);
         boolean ask = thorough || row.received().compareTo(receivedBefore) > 0;
         if (row.atHome) {
             // Reading the span of a busy merchant each second would cost more than the rest of its audit.
-            if (row.links == 0 || ask) checkHome(view, row, ask);
+            if (row.links > 0 && ask && !checkLinks(view, row)) reportCounters(row);
         } else if (ask) {
             String account = row.name();
             var part = new Part(row.kind, row.currency, row.counters());
             ask(gateway -> gateway.home(account), home -> checkPart(account, part, home.orElse(null)));
         }
+    }
+
+    /** Makes the checks that need no other row. */
+    void checkAlone(StoredAccount row) {
+        if (row.kind != AccountKind.FUNDING && row.kind != AccountKind.OWED && row.overdraft().signum() > 0) {
+            report(row.name(), "is overdrawn by " + row.overdraft());
+        }
+        if (row.atHome && row.links == 0 && row.hasMovedRights()) reportCounters(row);
     }
 
     /** Waits for every answer, and throws if any question went unanswered. */
@@ -68,15 +71,12 @@ final class Rights {
         if (cause != null) throw new Unchecked("another shard did not answer", cause);
     }
 
-    private void checkHome(StoreReader view, StoredAccount home, boolean ask) {
-        boolean agrees = home.links == 0
-                ? home.given().signum() == 0 && home.received().signum() == 0
-                : checkLinks(view, home, ask);
-        if (!agrees) report(home.name(), "counts rights that its list of sub-accounts does not");
+    private void reportCounters(StoredAccount home) {
+        report(home.name(), "counts rights that its list of sub-accounts does not");
     }
 
     /** Returns whether the links add up to the home's counters. */
-    private boolean checkLinks(StoreReader view, StoredAccount home, boolean ask) {
+    private boolean checkLinks(StoreReader view, StoredAccount home) {
         String account = home.name();
         AccountRow.Span span = AccountRows.decode(AccountRows.SPAN, account,
                 view.get(Table.SPANS, RowKeys.account(account)), findings);
@@ -86,7 +86,7 @@ final class Rights {
         for (Link link : links) {
             given = given.add(link.counters().given());
             received = received.add(link.counters().received());
-            if (ask && (thorough || link.counters().received().signum() > 0)) {
+            if (thorough || link.counters().received().signum() > 0) {
                 ask(gateway -> gateway.part(link.shard(), account), part -> checkLink(account, link, part));
             }
         }

@@ -5,10 +5,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.ReplacedRows;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
@@ -45,11 +47,8 @@ public interface Site {
     /** Reads back the local replica's log and checkpoint, and says what is damaged. The replica sees to its repair. */
     CompletableFuture<Optional<String>> checkLog(int shard);
 
-    /**
-     * Appends the account rows that the local store has replaced since the last call and up to a view's last position,
-     * or only some of them: keys and rows in turn, oldest first. A new account's row is empty.
-     */
-    void takeReplacedRows(int shard, long position, Encoder into);
+    /** See {@link org.payledger.ledger.shard.Shard#takeReplacedRows}. */
+    CompletableFuture<ReplacedRows.Notes> takeReplacedRows(int shard, long position, @Nullable Encoder spare);
 
     /** Stops the local replica, so that it is repaired from its peers. */
     void halt(int shard, DamagedStore cause);

@@ -1,8 +1,5 @@
 package org.payledger.server.audit;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.SlotMap;
@@ -14,8 +11,7 @@ import org.payledger.ledger.store.Slice;
  * weights are new in each pass, so an alteration cannot be chosen to cancel out.
  */
 final class Sketch implements Figure.Sink {
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final Figure[] FIGURES = Figure.values();
+    private static final int FIGURES = Figure.ALL.size();
 
     private final long seed = new SecureRandom().nextLong();
     private final WideSums bySlot;
@@ -37,22 +33,25 @@ final class Sketch implements Figure.Sink {
 
     @Override
     public void add(Figure figure, long amount) {
-        bySlot.addProduct(selectedSlot, weight(selectedHash, figure), amount);
-    }
-
-    /** Adds a row as the journal before it would have. */
-    void add(int slot, StoredAccount row) {
-        add(slot, row, 1);
+        bySlot.addProduct(selectedSlot, weight(selectedHash, figure.ordinal()), amount);
     }
 
     void subtract(int slot, StoredAccount row) {
-        add(slot, row, -1);
+        long hash = hash(hash(row.id), row.currency);
+        for (int figure = 0; figure < FIGURES; figure++)
+            bySlot.addProduct(slot, -weight(hash, figure), row.sums.high(figure), row.sums.low(figure));
     }
 
-    private void add(int slot, StoredAccount row, int sign) {
-        long hash = hash(hash(row.id), row.currency);
-        for (Figure figure : FIGURES)
-            bySlot.addProduct(slot, sign * weight(hash, figure), row.get(figure));
+    /** Subtracts by how much each figure has grown from one row of an account to the next. For a single sum. */
+    void subtractChange(StoredAccount before, StoredAccount after) {
+        long hash = hash(hash(after.id), after.currency);
+        for (int figure = 0; figure < FIGURES; figure++) {
+            long oldLow = before.sums.low(figure);
+            long newLow = after.sums.low(figure);
+            long high = after.sums.high(figure) - before.sums.high(figure)
+                    - (Long.compareUnsigned(newLow, oldLow) < 0 ? 1 : 0);
+            if (high != 0 || newLow != oldLow) bySlot.addProduct(0, -weight(hash, figure), high, newLow - oldLow);
+        }
     }
 
     boolean agrees(int slot) {
@@ -60,17 +59,8 @@ final class Sketch implements Figure.Sink {
     }
 
     /** Equal for two accounts only by rare chance. */
-    long hash(Slice account) {
-        long hash = seed;
-        int at = account.offset;
-        int end = at + account.length;
-        for (; at <= end - Long.BYTES; at += Long.BYTES)
-            hash = Hashes.mix(hash ^ (long) WORDS.get(account.bytes, at));
-        // The leading one shows how many bytes were left.
-        long rest = 1;
-        for (; at < end; at++)
-            rest = rest << Byte.SIZE | (account.bytes[at] & 0xFF);
-        return Hashes.mix(hash ^ rest);
+    private long hash(Slice account) {
+        return Hashes.mix(seed ^ Hashes.quick(account.bytes, account.offset, account.length));
     }
 
     private static long hash(long account, String currency) {
@@ -78,7 +68,7 @@ final class Sketch implements Figure.Sink {
     }
 
     /** Odd, so that no change to one figure can vanish. */
-    private static long weight(long hash, Figure figure) {
-        return Hashes.mix(hash + figure.ordinal()) | 1;
+    private static long weight(long hash, int figure) {
+        return Hashes.mix(hash + figure) | 1;
     }
 }

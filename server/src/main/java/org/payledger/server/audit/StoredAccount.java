@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.codec.Exacts;
 import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
@@ -19,22 +20,29 @@ final class StoredAccount {
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
-    // Where each sum's two halves are. The figures come first, in their own order.
-    private static final int LAST_POSITION = 2 * Figure.LAST_POSITION.ordinal();
-    private static final int COUNTERS = 2 * Figure.ALL.size();
-    private static final int DEBT = COUNTERS + 4;
+    // The places of its sums. The figures come first, in their own order.
+    private static final int CREDITS = Figure.CREDITS.ordinal();
+    private static final int DEBITS = Figure.DEBITS.ordinal();
+    private static final int RESERVED = Figure.RESERVED.ordinal();
+    private static final int RELEASED = Figure.RELEASED.ordinal();
+    private static final int GIVEN = Figure.ALL.size();
+    private static final int RECEIVED = GIVEN + 1;
+    private static final int SCRATCH = RECEIVED + 1;
 
     /** Points into the key that it was named by. */
     final Slice id = new Slice();
+    /** Each {@link Figure} is in the place of its ordinal. */
+    final Exacts sums = new Exacts(SCRATCH + 2);
     AccountKind kind = AccountKind.CUSTOMER;
     String currency = "";
     boolean atHome;
-    long creditLimit;
     int links;
 
     private final Findings findings;
     private final Decoder in = new Decoder(new byte[0]);
-    private final long[] halves = new long[DEBT + 4];
+    private long creditLimit;
+    /** The bytes of its kind, currency and role. */
+    private int headLength;
     private int era;
 
     StoredAccount(Findings findings) {
@@ -51,33 +59,48 @@ final class StoredAccount {
         return new String(id.bytes, id.offset, id.length, UTF_8);
     }
 
+    /** Makes it an account that has no row yet. */
+    void clear() {
+        sums.clear();
+        headLength = 0;
+    }
+
     /** Returns false, having made it a finding, if the bytes are no row. */
     boolean load(byte[] row, int from, int length) {
         try {
-            read(in.reset(row, from, length));
+            readHead(in.reset(row, from, length));
+            headLength = in.position() - from;
+            readRest(in);
             return true;
         } catch (MalformedException _) {
-            AccountRows.reportUnreadable(name(), findings);
-            return false;
+            return unreadable();
         }
     }
 
-    private void read(Decoder row) {
-        kind = row.readConstant(KINDS);
-        currency = row.readString();
-        readRole(row);
-        row.readExacts(halves, 0, Figure.LAST_POSITION.ordinal());
-        era = row.readInt();
-        row.readExacts(halves, COUNTERS, 2);
-        halves[LAST_POSITION + 1] = row.readLong();
-        halves[LAST_POSITION] = halves[LAST_POSITION + 1] >> 63;
-        // The last entry's time, and the entries since the last mark.
-        row.readLong();
-        row.readInt();
-        row.requireEnd();
+    /** The same, for a row that starts with so many bytes of another, which must be that one's head. */
+    boolean loadAfterHead(StoredAccount other, int sharedLength, byte[] rest, int from, int length) {
+        if (sharedLength != other.headLength) return unreadable();
+        kind = other.kind;
+        currency = other.currency;
+        atHome = other.atHome;
+        creditLimit = other.creditLimit;
+        links = other.links;
+        try {
+            readRest(in.reset(rest, from, length));
+            return true;
+        } catch (MalformedException _) {
+            return unreadable();
+        }
     }
 
-    private void readRole(Decoder row) {
+    private boolean unreadable() {
+        AccountRows.reportUnreadable(name(), findings);
+        return false;
+    }
+
+    private void readHead(Decoder row) {
+        kind = row.readConstant(KINDS);
+        currency = row.readString();
         atHome = row.skipIf(AT_HOME);
         if (!atHome && !row.skipIf(AWAY)) throw new MalformedException("an account has an unknown role");
         if (!atHome) row.readConstant(PHASES);
@@ -85,28 +108,49 @@ final class StoredAccount {
         row.readLong();
         row.readLong();
         creditLimit = atHome ? row.readLong() : 0;
-        if (atHome) row.readExacts(halves, DEBT, 2);
+        // What it has borrowed and repaid.
+        if (atHome) sums.read(row, SCRATCH, SCRATCH + 1);
         links = atHome ? row.readInt() : 0;
         if (atHome) row.readInt();
     }
 
-    Exact get(Figure figure) {
-        return sumAt(2 * figure.ordinal());
+    private void readRest(Decoder row) {
+        sums.read(row, CREDITS, RELEASED);
+        era = row.readInt();
+        sums.read(row, GIVEN, RECEIVED);
+        sums.set(Figure.LAST_POSITION.ordinal(), row.readLong());
+        // The last entry's time, and the entries since the last mark.
+        row.readLong();
+        row.readInt();
+        row.requireEnd();
+    }
+
+    /** By how much it has used more than it had, or zero. */
+    Exact overdraft() {
+        sums.setDifference(SCRATCH, DEBITS, CREDITS);
+        sums.addDifference(SCRATCH, RESERVED, RELEASED);
+        sums.addDifference(SCRATCH, GIVEN, RECEIVED);
+        sums.add(SCRATCH, -creditLimit);
+        return sums.signum(SCRATCH) > 0 ? sums.get(SCRATCH) : Exact.ZERO;
+    }
+
+    boolean hasMovedRights() {
+        return sums.signum(GIVEN) != 0 || sums.signum(RECEIVED) != 0;
+    }
+
+    boolean hasReceivedSince(StoredAccount earlier) {
+        return sums.low(RECEIVED) != earlier.sums.low(RECEIVED) || sums.high(RECEIVED) != earlier.sums.high(RECEIVED);
     }
 
     Exact given() {
-        return sumAt(COUNTERS);
+        return sums.get(GIVEN);
     }
 
     Exact received() {
-        return sumAt(COUNTERS + 2);
+        return sums.get(RECEIVED);
     }
 
     Counters counters() {
         return new Counters(era, given(), received());
-    }
-
-    private Exact sumAt(int index) {
-        return new Exact(halves[index], halves[index + 1]);
     }
 }

@@ -2,12 +2,14 @@ package org.payledger.server.audit;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.shard.ReplacedRows;
 import org.payledger.storage.StoreView;
 
 /**
@@ -18,11 +20,6 @@ import org.payledger.storage.StoreView;
  * posting code, which every replica would share.
  */
 final class Watch implements AutoCloseable {
-    /** An account is read twice in each, however often it is posted to, but a long one pins more of the store. */
-    static final Duration INTERVAL = Duration.ofSeconds(2);
-    /** These bound an interval's memory. After a longer gap between rounds, the scrub checks the balances instead. */
-    private static final int MAX_TALLIED_ACCOUNTS = 250_000;
-    private static final long MAX_TALLIED_RECORDS = 1_000_000;
     private static final Duration SCRUB_PERIOD = Duration.ofHours(1);
     /** How much faster the scrub works while it is looking for an account that it knows to be wrong. */
     private static final int SUSPICION_FACTOR = 10;
@@ -38,10 +35,10 @@ final class Watch implements AutoCloseable {
     private final PeerWatch rows;
 
     // Only on the audit's thread.
-    private final Encoder replaced = new Encoder(1 << 10);
-    private final RewrittenAccounts rewritten = new RewrittenAccounts();
+    /** Where the shard will write its next notes, while it takes them. */
+    private @Nullable Encoder spare;
     private @Nullable JournalReader tail;
-    private @Nullable Interval interval;
+
     private @Nullable Pass scrub;
     private CompletableFuture<?> logCheck = CompletableFuture.completedFuture(true);
     private long scrubMark;
@@ -78,41 +75,40 @@ final class Watch implements AutoCloseable {
      * @param takenNanos when the view was asked for
      */
     void round(StoreView view, long takenNanos, long scrubNanos) {
-        try {
-            meters.audit(() -> follow(view, takenNanos));
+        try (view) {
+            meters.audit(() -> follow(view));
+            auditedNanos = takenNanos;
             meters.scrub(() -> scrub(view, scrubNanos));
-        } finally {
-            if (interval == null || !view.equals(interval.start())) view.close();
         }
     }
 
     /** Returns the number of new records. */
-    private long follow(StoreView view, long takenNanos) {
+    private long follow(StoreView view) {
         if (tail == null) tail = new JournalReader(findings, view);
         long fresh = view.lastPosition() - tail.position();
         if (fresh < 0) throw new Unchecked("the replica has gone back to its checkpoint");
-        if (interval != null && fresh > MAX_TALLIED_RECORDS) close();
         boolean leads = site.leads(findings.shard());
-        replaced.truncate(0);
-        if (leads) site.takeReplacedRows(findings.shard(), view.lastPosition(), replaced);
-        if (leads || interval != null) {
-            tail.readTo(view, Long.MAX_VALUE, interval == null ? Figure.Sink.NONE : interval.sink());
-        } else {
+        if (leads || spare != null) checkBalances(tail, view, leads);
+        else
             tail.skim(view);
-        }
         if (broken.isEmpty()) broken = tail.broken();
-        if (interval != null) {
-            interval.note(replaced);
-            if (leads && takenNanos - interval.startNanos() < INTERVAL.toNanos()
-                    && interval.accounts() < MAX_TALLIED_ACCOUNTS) {
-                return fresh;
-            }
-            interval.check(view, rights);
-            interval.close();
-        }
-        interval = leads ? new Interval(view, takenNanos, rewritten, findings) : null;
-        auditedNanos = takenNanos;
         return fresh;
+    }
+
+    private void checkBalances(JournalReader reader, StoreView view, boolean goesOn) {
+        Encoder next = goesOn ? Objects.requireNonNullElseGet(spare, () -> new Encoder(0)) : null;
+        ReplacedRows.Notes notes = site.takeReplacedRows(findings.shard(), view.lastPosition(), next).join();
+        spare = goesOn ? notes.rows() : null;
+        if (notes.overflowed()) scrubDueNanos = System.nanoTime();
+        // Such notes were begun for an earlier watch, and some of their records have been passed.
+        if (notes.after() < reader.position()) {
+            reader.readTo(view, Long.MAX_VALUE, Figure.Sink.NONE);
+            return;
+        }
+        reader.readTo(view, notes.after(), Figure.Sink.NONE);
+        Interval interval = new Interval(notes, findings);
+        reader.readTo(view, Long.MAX_VALUE, interval.sink());
+        interval.check(view, rights);
     }
 
     /** Returns whether it completed a scrub. */
@@ -120,7 +116,7 @@ final class Watch implements AutoCloseable {
         long now = System.nanoTime();
         if (scrub == null) {
             if (now - scrubDueNanos < 0) return false;
-            scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(), JournalReader.Observer.NONE);
+            scrub = new Pass(findings, rights, site.checkFiles(findings.shard()).join(), (_, _, _, _) -> {});
             scrubMark = findings.mark();
             logCheck = site.checkLog(findings.shard()).thenAccept(damage -> damage.ifPresent(findings::addLogDamage));
             scrubDueNanos = now + SCRUB_PERIOD.toNanos();
@@ -173,9 +169,9 @@ final class Watch implements AutoCloseable {
     /** Gives up the balances that it has yet to check, and leaves them to a scrub. The watch can go on afterwards. */
     @Override
     public void close() {
-        if (interval == null) return;
-        interval.close();
-        interval = null;
+        if (spare == null) return;
+        spare = null;
+        site.takeReplacedRows(findings.shard(), 0, null);
         scrubDueNanos = System.nanoTime();
     }
 }

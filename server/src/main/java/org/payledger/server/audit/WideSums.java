@@ -15,10 +15,10 @@ final class WideSums {
     }
 
     /** Keeps the low 128 bits. */
-    void addProduct(int index, long one, Exact other) {
-        addProduct(index, one, other.low());
+    void addProduct(int index, long one, long high, long low) {
+        addProduct(index, one, low);
         // The low half was taken as signed.
-        add(index, one * (other.high() + (other.low() >>> 63)), 0);
+        add(index, one * (high + (low >>> 63)), 0);
     }
 
     boolean isZero(int index) {

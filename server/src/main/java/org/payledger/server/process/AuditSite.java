@@ -6,11 +6,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.ReplacedRows;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.server.audit.Site;
 import org.payledger.server.cluster.ClusterMap;
@@ -89,9 +91,8 @@ record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implement
     }
 
     @Override
-    public void takeReplacedRows(int shard, long position, Encoder into) {
-        ShardHost host = hosts.get(shard);
-        if (host != null) host.locally((ledger, _) -> ledger.takeReplacedRows(position, into)).join();
+    public CompletableFuture<ReplacedRows.Notes> takeReplacedRows(int shard, long position, @Nullable Encoder spare) {
+        return locally(shard, (ledger, _) -> ledger.takeReplacedRows(position, spare));
     }
 
     @Override

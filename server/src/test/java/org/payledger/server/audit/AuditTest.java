@@ -57,7 +57,6 @@ class AuditTest {
     private final Meters meters = new Meters(registry);
     private Rig rig;
     private int keys;
-    private long nanos;
 
     @BeforeEach
     void start(@TempDir Path directory) {
@@ -157,8 +156,7 @@ class AuditTest {
 
     /** Each ends an interval, and takes the smallest step of a scrub. */
     private void round(Watch watch, int node) {
-        nanos += Watch.INTERVAL.toNanos();
-        watch.round(rig.nodes.get(node).view(watch.findings().shard()).join(), nanos, 0);
+        watch.round(rig.nodes.get(node).view(watch.findings().shard()).join(), 0, 0);
     }
 
     private double count(String meter) {
@@ -299,10 +297,27 @@ class AuditTest {
                 round(watch, 0);
             }
             submit(payment("c3"));
-            watch.round(rig.nodes.getFirst().view(homeOf("c3")).join(), nanos, 0);
+
             alterRow(0, homeOf("c3"), "c3", sums -> sums.post(-1), counters -> counters);
             round(watch, 0);
             assertThat(brief(watch.allFindings())).containsExactly("0 BALANCE account c3");
+        }
+    }
+
+    @Test
+    void theEndOfAnIntervalNamesTheAccountsOfAnEntryThatWasNotPostedAsItSays() {
+        try (Watch watch = watch(0, homeOf("c3"))) {
+            while (count("scrubs") == 0) {
+                round(watch, 0);
+            }
+            Recorded paid = submit(payment("c3"));
+            for (int i = 0; i < 100; i++)
+                submit(payment("c3"));
+            alterRecord(paid, paid.cause(), 1, -1);
+            rig.nodes.getFirst().altered.putAll(rig.nodes.get(1).altered);
+            round(watch, 0);
+            assertThat(brief(watch.allFindings())).containsExactlyInAnyOrder("0 CHAIN the journal",
+                    "0 BALANCE account c3", "0 BALANCE account m");
         }
     }
 

@@ -22,6 +22,7 @@ import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.ReplacedRows;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 import org.payledger.net.Lane;
@@ -110,9 +111,12 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-        public void takeReplacedRows(int shard, long position, Encoder into) {
+        public CompletableFuture<ReplacedRows.Notes> takeReplacedRows(int shard, long position,
+                @Nullable Encoder spare) {
+
             synchronized (ledger) {
-                ledger.replica(shard, number).takeReplacedRows(position, into);
+                return CompletableFuture
+                        .completedFuture(ledger.replica(shard, number).takeReplacedRows(position, spare));
             }
         }
 

@@ -19,6 +19,7 @@ import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.Header;
@@ -120,8 +121,9 @@ class VerifyTest {
             honest.restore(checkpoints.filesOf(manifest));
             forged.advance(Header.read(honest).clock(), 0, Long.MAX_VALUE);
             for (long position = 1; position <= honest.lastPosition(); position++) {
-                forged.append(
-                        Transaction.CODEC.encode(alterRecord.apply(Transaction.CODEC.decode(honest.read(position)))));
+                Transaction record = ShortRecords.read(honest::read, position);
+                Transaction altered = alterRecord.apply(record);
+                forged.append(altered.equals(record) ? honest.read(position) : Transaction.CODEC.encode(altered));
             }
             for (Table table : Table.values()) {
                 honest.scan(table, new byte[0], (key, value) -> {

@@ -1,0 +1,47 @@
+package org.payledger.ledger.model;
+
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Decoder;
+
+/** What names a journal record, read from any of its {@linkplain ShortRecords forms}. It may be used again. */
+public final class RecordHead {
+    private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
+    private static final int SEAL = Codec.tagOf(Cause.Seal.class);
+
+    public long time;
+    public long keyPrefix;
+    public boolean isPayment;
+    private boolean isSeal;
+
+    public RecordHead read(Decoder in) {
+        isPayment = in.skipIf(ShortRecords.PAYMENT);
+        isSeal = false;
+        if (isPayment || in.skipIf(ShortRecords.SUCCESS)) {
+            time = in.readFixed();
+            keyPrefix = isPayment ? prefixOfShortPayment(in) : KeyHash.NO_PREFIX;
+            return this;
+        }
+        long first = in.readLong();
+        keyPrefix = in.readAdded(first);
+        time = first < 0 ? ~first : first;
+        int cause = in.readByte();
+        isPayment = cause == PAYMENT;
+        isSeal = cause == SEAL;
+        return this;
+    }
+
+    /** Whether an id that has this record's place is this record's. A seal has none. */
+    public boolean isNamedBy(TransactionId id) {
+        return !isSeal && id.keyPrefix() == keyPrefix && id.stamp() == TransactionId.stampOf(time, keyPrefix);
+    }
+
+    private static long prefixOfShortPayment(Decoder in) {
+        in.skip(in.readLength());
+        // The labels' names and values, and then the customer and the merchant.
+        for (int texts = 2 * in.readLength() + 2; texts > 0; texts--)
+            in.skip(in.readLength());
+        in.readLong();
+        in.readLong();
+        return in.readFixed();
+    }
+}

@@ -1,0 +1,56 @@
+package org.payledger.ledger.shard;
+
+/**
+ * Remembers the latest payments to which nothing has happened, so that their success notices read nothing from the
+ * store. It is only a cache: a payment that is not here is looked for there, with the same outcome.
+ */
+final class PendingPayments {
+    /** At 16 bytes each, this many cover five seconds of 25,000 payments a second and their notices. */
+    private static final int MOST_POSITIONS = 1 << 18;
+    private static final int GROWTH = 8;
+    private static final long NONE = 0;
+
+    /** For each of the latest positions, the key's prefix and then the stamp of a payment's id. */
+    private long[] cells = new long[2 * GROWTH];
+    private long last;
+    private int added;
+
+    /** Takes the journal's next record, as one that is no such payment. */
+    void advance(long position) {
+        // A quiet shard, or a copy that tries a few commands, never needs many.
+        if (positions() < MOST_POSITIONS && ++added > positions()) cells = new long[cells.length * GROWTH];
+        last = position;
+        remove(position);
+    }
+
+    /** Says that the last record is a payment. */
+    void add(int stamp, long keyPrefix) {
+        cells[cellOf(last)] = keyPrefix;
+        cells[cellOf(last) + 1] = marked(stamp);
+    }
+
+    /** Says that something has happened to a transaction. */
+    void remove(long position) {
+        if (covers(position)) cells[cellOf(position) + 1] = NONE;
+    }
+
+    boolean has(long position, int stamp, long keyPrefix) {
+        return covers(position) && cells[cellOf(position) + 1] == marked(stamp) && cells[cellOf(position)] == keyPrefix;
+    }
+
+    private boolean covers(long position) {
+        return position <= last && last - position < positions();
+    }
+
+    private int positions() {
+        return cells.length / 2;
+    }
+
+    private int cellOf(long position) {
+        return (int) (2 * position) & (cells.length - 1);
+    }
+
+    private static long marked(int stamp) {
+        return (long) stamp << 1 | 1;
+    }
+}

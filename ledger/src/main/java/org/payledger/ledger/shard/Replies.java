@@ -1,0 +1,69 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Reply;
+
+/**
+ * The frame of replies that a leader is writing. A transaction that is only {@linkplain Reply.Located located} is read
+ * here, so a follower never reads it, and it is sent in the bytes in which it is stored.
+ */
+final class Replies {
+    private static final int POSTED = Codec.tagOf(Reply.Posted.class);
+    private static final int FOUND = Codec.tagOf(Reply.Found.class);
+
+    private final Encoder out = new Encoder(1 << 10);
+    private final Header header;
+    private final Journal journal;
+    private final Payments payments;
+    private final Holds holds;
+
+    Replies(Header header, Journal journal, Payments payments, Holds holds) {
+        this.header = header;
+        this.journal = journal;
+        this.payments = payments;
+        this.holds = holds;
+    }
+
+    void start() {
+        out.truncate(0);
+        Frames.start(out);
+    }
+
+    boolean isFull() {
+        return out.size() >= Frames.FULL_REPLY_BYTES;
+    }
+
+    /** Where the next reply is written. */
+    Encoder out() {
+        return out;
+    }
+
+    void addToCommand(Reply reply) {
+        if (reply instanceof Reply.Located(long position, boolean replayed)) {
+            out.writeByte(POSTED);
+            journal.copy(position, out);
+            out.writeBoolean(replayed);
+        } else {
+            Frames.REPLIES.write(out, reply);
+        }
+    }
+
+    void addToQuery(Reply reply) {
+        if (!(reply instanceof Reply.Located(long position, _))) {
+            Frames.REPLIES.write(out, reply);
+            return;
+        }
+        int start = out.size();
+        out.writeByte(FOUND);
+        if (journal.copyPlainPayment(position, out)) return;
+        out.truncate(start);
+        Frames.REPLIES.write(out,
+                payments.viewed(new Reply.Found(holds.asOfNow(journal.track(journal.read(position))))));
+    }
+
+    byte[] finish() {
+        return Frames.finish(out, header.clock);
+    }
+}
