@@ -78,7 +78,7 @@ final class Batcher {
         synchronized (this) {
             waiting.add(item);
             // While every connection is stuck, expired writes would otherwise pile up.
-            if (waiting.size() > 2L * maxPending) waiting.removeIf(old -> old.call().outcome().isDone());
+            if (waiting.size() > 2L * maxPending) waiting.removeIf(old -> old.call().hasEnded());
         }
         sendWaiting();
     }
@@ -99,7 +99,7 @@ final class Batcher {
                     && (item.alone() || bytes + item.json().length > MAX_BYTES || leavesNoNode(batch, item)))
                 break;
             waiting.remove();
-            if (item.call().outcome().isDone()) continue;
+            if (item.call().hasEnded()) continue;
             items.add(item);
             batch.avoided().addAll(item.call().rejectedBy());
             bytes += item.json().length;

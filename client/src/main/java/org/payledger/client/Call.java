@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
 
@@ -14,13 +15,17 @@ import org.payledger.client.model.Problem;
 final class Call<T> {
     private static final long FIRST_BACKOFF_MILLIS = 20;
     private static final long LONGEST_BACKOFF_MILLIS = 1_000;
+    @SuppressWarnings("rawtypes")
+    private static final AtomicIntegerFieldUpdater<Call> ENDED = AtomicIntegerFieldUpdater.newUpdater(Call.class, "ended");
 
     final long deadlineNanos;
     private final Transport transport;
     private final Duration timeout;
     private final Shape<T> shape;
     private final Runnable whenEnded;
-    private final CompletableFuture<Outcome<T>> outcome = new CompletableFuture<>();
+    private final CompletableFuture<Outcome<T>> outcome = new Result();
+    private volatile int ended;
+    private volatile boolean watched;
     private volatile @Nullable Problem lastProblem;
     /** Only the latest attempt changes these, and each is handed to the next through an executor or a lock. */
     private int unsettledAttempts;
@@ -33,8 +38,19 @@ final class Call<T> {
         this.shape = shape;
         this.whenEnded = whenEnded;
         deadlineNanos = System.nanoTime() + timeout.toNanos();
-        outcome.whenComplete((result, failure) -> end());
+        if (timeout.toNanos() < 2 * Deadlines.UNWATCHED_NANOS) watchDeadline();
+    }
+
+    /** Sees to it that the call ends by its deadline. Whoever may keep it for long calls this. */
+    void watchDeadline() {
+        if (watched) return;
+        watched = true;
         transport.deadlines().add(this);
+        if (hasEnded()) transport.deadlines().remove(this);
+    }
+
+    boolean hasEnded() {
+        return ended != 0;
     }
 
     CompletableFuture<Outcome<T>> outcome() {
@@ -91,13 +107,9 @@ final class Call<T> {
     boolean conclude(Reply reply, boolean refuses) {
         Outcome<T> verdict;
         if (reply.succeeded()) {
-            try {
-                byte[] unread = reply.unread();
-                verdict = new Outcome.Applied<>(unread == null ? shape.read(reply.body()) : shape.read(unread),
-                        reply.replayed());
-            } catch (RuntimeException e) {
-                return false;
-            }
+            T value = shape.read(reply.body());
+            if (value == null) return false;
+            verdict = new Outcome.Applied<>(value, reply.replayed());
         } else if (refuses) {
             verdict = new Outcome.Refused<>(reply.problem());
         } else {
@@ -107,16 +119,27 @@ final class Call<T> {
         return true;
     }
 
+    /** Reads the body of a yes, and returns what completes the call with it. It is null if that is not the ledger's. */
+    @Nullable
+    Runnable applied(AnswerLines line) {
+        T value = line.body(shape);
+        if (value == null) return null;
+        Outcome<T> verdict = new Outcome.Applied<>(value, line.replayed());
+        return () -> finish(verdict);
+    }
+
     private void finish(Outcome<T> result) {
-        end();
         outcome.complete(result);
     }
 
     private void end() {
-        if (transport.deadlines().remove(this)) whenEnded.run();
+        if (!ENDED.compareAndSet(this, 0, 1)) return;
+        if (watched) transport.deadlines().remove(this);
+        whenEnded.run();
     }
 
     private void tryAgain(Reply reply, Runnable retry) {
+        watchDeadline();
         // That one node is down says less than the reason that another gave.
         Problem problem = reply.problem();
         Problem last = lastProblem;
@@ -135,12 +158,33 @@ final class Call<T> {
             return;
         }
         transport.after(pause.plus(transport.nodes().shortestRest(rejectedBy)), () -> {
-            if (!outcome.isDone()) retry.run();
+            if (!hasEnded()) retry.run();
         });
     }
 
     private static Duration backoff(int earlierFailures) {
         long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(earlierFailures, 10));
         return Duration.ofMillis(ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling + 1));
+    }
+
+    /** Ends the call first, whoever completes it. */
+    private final class Result extends CompletableFuture<Outcome<T>> {
+        @Override
+        public boolean complete(Outcome<T> value) {
+            end();
+            return super.complete(value);
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+            end();
+            return super.completeExceptionally(failure);
+        }
+
+        @Override
+        public boolean cancel(boolean mayInterrupt) {
+            end();
+            return super.cancel(mayInterrupt);
+        }
     }
 }

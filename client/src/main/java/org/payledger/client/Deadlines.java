@@ -8,10 +8,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls that have no outcome yet. One timer serves them all, set for the earliest deadline, since nearly every call
- * ends long before its own.
+ * The calls that might reach their deadlines. One timer serves them all, set for the earliest. A call that a stream
+ * answers promptly, as nearly all are, never comes here.
  */
 final class Deadlines {
+    /** How long a stream may have a call before it comes here. */
+    static final long UNWATCHED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** Keeps a run of deadlines from causing a sweep each. */
     private static final long SHORTEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -30,9 +32,8 @@ final class Deadlines {
         if (isTooLate(alarm, call.deadlineNanos)) wakeBy(call.deadlineNanos);
     }
 
-    /** Returns true the first time only. */
-    boolean remove(Call<?> call) {
-        return calls.remove(call);
+    void remove(Call<?> call) {
+        calls.remove(call);
     }
 
     private static boolean isTooLate(@Nullable Alarm alarm, long nanos) {

@@ -1,11 +1,7 @@
 package org.payledger.client;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -13,24 +9,20 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Problem;
-import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * Turns writes, notifications and look-ups into {@linkplain Errand errands}. Each travels on a stream if one is open, and
  * otherwise in a batch or, for a look-up, in a request of its own.
  */
 final class Dispatcher {
-    /** Less than a node takes in one line, even when a signed body has been escaped. */
-    private static final int MOST_LINE_BYTES = 48 * 1024;
     private static final int MOST_SINGLE_READS = 256;
-    private static final byte[] MINIMAL = "\"headers\":{\"prefer\":\"return=minimal\"},".getBytes(US_ASCII);
-
-    /** A write as a batch or a stream has it. */
-    record Write(String path, @Nullable String key, Object body) {}
+    private static final int USUAL_WRITE_BYTES = 192;
+    private static final int USUAL_NOTIFICATION_BYTES = 128;
+    private static final int SIGNATURE_BYTES = 192;
 
     private final Transport transport;
     private final Map<String, String> bearer;
@@ -41,6 +33,8 @@ final class Dispatcher {
     private final Batcher notifications;
     private final AtomicInteger pendingWrites = new AtomicInteger();
     private final AtomicInteger pendingNotifications = new AtomicInteger();
+    private final Runnable endWrite = pendingWrites::decrementAndGet;
+    private final Runnable endNotification = pendingNotifications::decrementAndGet;
     private final Deque<LookUp> waitingReads = new ArrayDeque<>();
     private int singleReads;
 
@@ -53,7 +47,8 @@ final class Dispatcher {
         streams = new Streams(transport, transport.nodes().urls(), authorization);
         writes = new Batcher(transport, "/v1/batch", "requests", body -> Map.of("Authorization", authorization),
                 connections, maxPending);
-        notifications = new Batcher(transport, "/v1/notifications/batch", "notifications", body -> sign(signer, body),
+        notifications = new Batcher(transport, "/v1/notifications/batch", "notifications", 
+                body -> Objects.requireNonNull(signer).headers(newMessageId(), epochSeconds(), body),
                 connections, maxPending);
         streams.whenOpen(writes::handOver);
         streams.whenOpen(notifications::handOver);
@@ -63,73 +58,55 @@ final class Dispatcher {
         return bearer;
     }
 
-    <T> CompletableFuture<Outcome<T>> write(Write write, int target, Duration timeout,
-            Shape<T> shape, Runnable whenResent) {
-        byte[] json = Json.MAPPER.writeValueAsBytes(write);
-        return admit(pendingWrites, timeout, shape, call -> new Batched(call, target, whenResent, writes, json) {
-            @Override
-            void writeFields(ByteArrayOutputStream line) {
-                if (shape.equals(Shape.ID)) line.writeBytes(MINIMAL);
-                line.write(json, 1, json.length - 1);
-            }
-        });
+    /** @param key null for a new account, whose id serves */
+    <T> CompletableFuture<Outcome<T>> write(String path, @Nullable String key, Object body, IntSupplier target,
+            Duration timeout, Shape<T> shape, Runnable whenResent) {
+        JsonText item = Bodies.item(new JsonText(USUAL_WRITE_BYTES), path, key, body);
+        if (!admit(pendingWrites)) return overloaded();
+        Call<T> call = new Call<>(transport, timeout, shape, endWrite);
+        new Write(call, target, whenResent, item, shape.equals(Shape.ID)).send();
+        return call.outcome();
     }
 
-    <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout,
-            Shape<T> shape) {
+    <T> CompletableFuture<Outcome<T>> report(Notification notification, Duration timeout, Shape<T> shape) {
         if (signer == null) throw new IllegalStateException("build the client with a webhook secret");
-        byte[] json = Json.MAPPER.writeValueAsBytes(notification);
-        String key = notification.paymentKey();
-        int target = key == null ? Targets.id(notification.payment()) : Targets.key(key);
-        return admit(pendingNotifications, timeout, shape,
-                call -> new Batched(call, target, () -> {}, notifications, json) {
-                    @Override
-                    void writeFields(ByteArrayOutputStream line) {
-                        writeSigned(json, line);
-                    }
-                });
+        JsonText item = Bodies.write(new JsonText(USUAL_NOTIFICATION_BYTES), notification);
+        if (!admit(pendingNotifications)) return overloaded();
+        Call<T> call = new Call<>(transport, timeout, shape, endNotification);
+        new Report(call, notification, item).send();
+        return call.outcome();
     }
 
     /** Reads one thing that has an id. The path is escaped as for a URL, and so needs no escaping in JSON. */
-    <T> Call<T> lookUp(String path, int target, Duration timeout, Shape<T> shape) {
+    <T> Call<T> lookUp(String path, IntSupplier target, Duration timeout, Shape<T> shape) {
         Call<T> call = new Call<>(transport, timeout, shape, () -> {});
         new LookUp(call, target, path).send();
         return call;
     }
 
-    private <T> CompletableFuture<Outcome<T>> admit(AtomicInteger pending, Duration timeout,
-            Shape<T> shape, Function<Call<T>, Errand> errand) {
-        if (pending.incrementAndGet() > maxPending) {
-            pending.decrementAndGet();
-            return CompletableFuture.completedFuture(new Outcome.Unknown<>(
-                    new Problem(0, "overloaded", "this client already has " + maxPending + " writes pending")));
-        }
-        Call<T> call = new Call<>(transport, timeout, shape, pending::decrementAndGet);
-        errand.apply(call).send();
-        return call.outcome();
+    private boolean admit(AtomicInteger pending) {
+        if (pending.incrementAndGet() <= maxPending) return true;
+        pending.decrementAndGet();
+        return false;
     }
 
-    private static Map<String, String> sign(@Nullable WebhookSigner signer, byte[] body) {
-        return Objects.requireNonNull(signer).headers(
-                "msg_" + Long.toHexString(ThreadLocalRandom.current().nextLong()), Instant.now().getEpochSecond(),
-                body);
+    private <T> CompletableFuture<Outcome<T>> overloaded() {
+        return CompletableFuture.completedFuture(new Outcome.Unknown<>(
+                new Problem(0, "overloaded", "this client already has " + maxPending + " writes pending")));
     }
 
-    /** It is signed as it leaves, since a signature grows old. The headers' values need no escaping. */
-    private void writeSigned(byte[] notification, ByteArrayOutputStream line) {
-        StringBuilder text = new StringBuilder(256 + 2 * notification.length);
-        text.append("\"path\":\"/v1/notifications\",\"headers\":{");
-        sign(signer, notification)
-                .forEach((name, value) -> text.append('"').append(name).append("\":\"").append(value).append("\","));
-        text.setCharAt(text.length() - 1, '}');
-        JsonStringEncoder.getInstance().quoteAsString(new String(notification, UTF_8), text.append(",\"body\":\""));
-        line.writeBytes(text.append("\"}").toString().getBytes(UTF_8));
+    private static String newMessageId() {
+        return "msg_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    }
+
+    private static long epochSeconds() {
+        return System.currentTimeMillis() / 1000;
     }
 
     /** Each read without a stream needs a connection, so only so many are made at once. */
     private void sendWaitingReads() {
         for (LookUp read = takeRead(); read != null; read = takeRead()) {
-            if (read.call.outcome().isDone() || read.joinStream()) endRead();
+            if (read.call.hasEnded() || read.joinStream()) endRead();
             else
                 read.attempt();
         }
@@ -145,38 +122,81 @@ final class Dispatcher {
         singleReads--;
     }
 
-    private abstract class Batched extends Errand {
-        private final Batcher batcher;
-        private final byte[] item;
+    private final class Write extends Errand {
+        private final IntSupplier target;
+        private final JsonText item;
+        private final boolean minimal;
 
-        Batched(Call<?> call, int target, Runnable whenResent, Batcher batcher, byte[] item) {
-            super(streams, call, target, whenResent);
-            this.batcher = batcher;
+        Write(Call<?> call, IntSupplier target, Runnable whenResent, JsonText item, boolean minimal) {
+            super(streams, call, item.length(), whenResent);
+            this.target = target;
             this.item = item;
+            this.minimal = minimal;
         }
 
         @Override
-        boolean fitsInLine() {
-            return item.length <= MOST_LINE_BYTES;
+        void writeFields(JsonText line) {
+            if (minimal) line.ascii("\"headers\":{\"prefer\":\"return=minimal\"},");
+            line.add(item.bytes(), 1, item.length());
+        }
+
+        @Override
+        int target() {
+            return target.getAsInt();
         }
 
         @Override
         void sendWithoutStream() {
-            batcher.add(item, this);
+            writes.add(item.toBytes(), this);
+        }
+    }
+
+    private final class Report extends Errand {
+        private final Notification notification;
+        private final JsonText item;
+
+        Report(Call<?> call, Notification notification, JsonText item) {
+            super(streams, call, SIGNATURE_BYTES + item.length(), () -> {});
+            this.notification = notification;
+            this.item = item;
+        }
+
+        /** It is signed as it leaves, since a signature grows old. */
+        @Override
+        void writeFields(JsonText line) {
+            String id = newMessageId();
+            long seconds = epochSeconds();
+            line.ascii("\"path\":\"/v1/notifications\",\"headers\":{\"webhook-id\":\"").ascii(id)
+                    .ascii("\",\"webhook-timestamp\":\"").number(seconds).ascii("\",\"webhook-signature\":\"")
+                    .ascii(Objects.requireNonNull(signer).signature(id, seconds, item.bytes(), item.length()))
+                    .ascii("\"},\"body\":").quoted(item).ascii("}");
+        }
+
+        @Override
+        int target() {
+            String key = notification.paymentKey();
+            return key == null ? Targets.id(notification.payment()) : Targets.key(key);
+        }
+
+        @Override
+        void sendWithoutStream() {
+            notifications.add(item.toBytes(), this);
         }
     }
 
     private final class LookUp extends Errand {
+        private final IntSupplier target;
         private final String path;
 
-        LookUp(Call<?> call, int target, String path) {
-            super(streams, call, target, () -> {});
+        LookUp(Call<?> call, IntSupplier target, String path) {
+            super(streams, call, path.length(), () -> {});
+            this.target = target;
             this.path = path;
         }
 
         @Override
-        void writeFields(ByteArrayOutputStream line) {
-            line.writeBytes(("\"method\":\"GET\",\"path\":\"" + path + "\"}").getBytes(US_ASCII));
+        void writeFields(JsonText line) {
+            line.ascii("\"method\":\"GET\",\"path\":\"").ascii(path).ascii("\"}");
         }
 
         @Override
@@ -185,8 +205,8 @@ final class Dispatcher {
         }
 
         @Override
-        boolean fitsInLine() {
-            return path.length() <= MOST_LINE_BYTES;
+        int target() {
+            return target.getAsInt();
         }
 
         @Override

@@ -2,8 +2,6 @@ package org.payledger.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +13,7 @@ import java.net.ProxySelector;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -29,14 +26,24 @@ final class Duplex {
     static final int BUFFER_BYTES = 64 * 1024;
 
     private static final int MOST_HEAD_CHARS = 16 * 1024;
-    private static final byte[] CRLF = {'\r', '\n'};
-    private static final Pattern CHUNK_SIZE = Pattern.compile("0*[0-9a-fA-F]{1,7}\\b");
+    /** A read of a TLS socket gives one record, which is at most about this long. */
+    private static final int TLS_RECORD_BYTES = 16_000;
+    /** Stands for a chunk's size until that is known. */
+    private static final String NO_SIZE = "00000000\r\n";
+    private static final int SIZE_DIGITS = 8;
 
     private final URI url;
     private final Socket socket;
     private InputStream in = InputStream.nullInputStream();
     private OutputStream out = OutputStream.nullOutputStream();
-    private int leftInChunk;
+    private final JsonText chunk = new JsonText(BUFFER_BYTES);
+    /** What has been read from the socket, and how far it has been taken. */
+    private final byte[] input = new byte[BUFFER_BYTES];
+    private int inputAt;
+    private int inputEnd;
+    /** The bytes of the chunk that have not been taken, or -1 before the first. */
+    private int leftInChunk = -1;
+    private boolean ended;
 
     Duplex(URI url) {
         this.url = url;
@@ -45,34 +52,40 @@ final class Duplex {
     }
 
     /** Connects, and begins the request. */
-    void post(SSLContext tls, String authorization) throws IOException {
+    void post(Supplier<SSLContext> tls, String authorization) throws IOException {
         boolean secure = url.getScheme().equals("https");
         int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
         socket.connect(new InetSocketAddress(url.getHost(), port));
         socket.setTcpNoDelay(true);
         Socket layer = socket;
         if (secure) {
-            var secured = (SSLSocket) tls.getSocketFactory().createSocket(socket, url.getHost(), port, true);
+            var secured = (SSLSocket) tls.get().getSocketFactory().createSocket(socket, url.getHost(), port, true);
             SSLParameters parameters = secured.getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm("HTTPS");
             secured.setSSLParameters(parameters);
             layer = secured;
         }
-        in = new BufferedInputStream(layer.getInputStream(), BUFFER_BYTES);
-        out = new BufferedOutputStream(layer.getOutputStream(), 2 * BUFFER_BYTES);
+        in = layer.getInputStream();
+        out = layer.getOutputStream();
         out.write(("POST " + url.getRawPath() + " HTTP/1.1\r\nHost: " + url.getHost() + ":" + port
                 + "\r\nAuthorization: "
                 + authorization + "\r\nContent-Type: application/x-ndjson\r\nTransfer-Encoding: chunked\r\n\r\n")
                 .getBytes(ISO_8859_1));
     }
 
-    /** Sends one chunk, which must not be empty. */
-    void write(byte[] chunk) throws IOException {
-        out.write(Integer.toHexString(chunk.length).getBytes(ISO_8859_1));
-        out.write(CRLF);
-        out.write(chunk);
-        out.write(CRLF);
-        out.flush();
+    /** Returns where to put the next chunk. */
+    JsonText beginChunk() {
+        return chunk.clear().ascii(NO_SIZE);
+    }
+
+    /** Sends the chunk, unless it is empty. */
+    void endChunk() throws IOException {
+        int size = chunk.length() - NO_SIZE.length();
+        if (size == 0) return;
+        byte[] bytes = chunk.ascii("\r\n").bytes();
+        for (int at = SIZE_DIGITS - 1; size > 0; at--, size >>= 4)
+            bytes[at] = (byte) Character.forDigit(size & 15, 16);
+        out.write(bytes, 0, chunk.length());
     }
 
     /** Reads the head of the answer, and throws unless that is a 200 in chunks. */
@@ -86,22 +99,27 @@ final class Duplex {
         }
     }
 
-    /** Waits for some of the answer, and takes all that has come and fits. Throws at its end. */
+    /** Waits for some of the answer, and takes all that has been read and fits. Throws at its end. */
     int read(byte[] into, int from) throws IOException {
         int at = from;
-        do {
-            if (leftInChunk == 0) leftInChunk = readChunkSize();
-            if (leftInChunk == 0) {
-                leftInChunk = -1;
-                if (at > from) break;
-            }
-            int count = leftInChunk < 0 ? -1 : in.read(into, at, Math.min(leftInChunk, into.length - at));
-            if (count < 0) throw new EOFException("the stream has ended");
+        // The line break after a chunk may be all that is left, and must not be waited on while answers are in hand.
+        while (at == from || (at < into.length && inputEnd - inputAt > (leftInChunk > 0 ? 0 : NO_SIZE.length() + 2))) {
+            if (leftInChunk <= 0 && !ended) beginReadingChunk();
+            if (ended && at > from) break;
+            if (ended) throw new EOFException("the stream has ended");
+            if (inputAt == inputEnd) fill();
+            int count = Math.min(Math.min(leftInChunk, inputEnd - inputAt), into.length - at);
+            System.arraycopy(input, inputAt, into, at, count);
+            inputAt += count;
             at += count;
             leftInChunk -= count;
-            if (leftInChunk == 0) readLine();
-        } while (at < into.length && in.available() > 0);
+        }
         return at - from;
+    }
+
+    /** Whether more than the end of a chunk is left, or the last read was so full that more has probably come. */
+    boolean hasInput() {
+        return inputEnd - inputAt > 2 || inputEnd >= TLS_RECORD_BYTES;
     }
 
     /** Ends it at once, from any thread. It closes the socket beneath TLS, whose own closing can wait for a writer. */
@@ -113,19 +131,36 @@ final class Duplex {
         }
     }
 
-    private int readChunkSize() throws IOException {
-        Matcher size = CHUNK_SIZE.matcher(readLine());
-        if (!size.lookingAt()) throw new ProtocolException("a chunk has no size");
-        return Integer.parseInt(size.group(), 16);
+    private void beginReadingChunk() throws IOException {
+        if (leftInChunk == 0) readLine();
+        int size = -1;
+        int next = readByte();
+        for (; Character.digit(next, 16) >= 0 && size < 1 << 24; next = readByte())
+            size = 16 * Math.max(0, size) + Character.digit(next, 16);
+        if (size < 0 || Character.isLetterOrDigit(next)) throw new ProtocolException("a chunk has no size");
+        if (next != '\n') readLine();
+        leftInChunk = size;
+        ended = size == 0;
     }
 
     private String readLine() throws IOException {
         StringBuilder line = new StringBuilder();
-        for (int next = in.read(); next != '\n'; next = in.read()) {
-            if (next < 0) throw new EOFException("the connection closed");
+        for (int next = readByte(); next != '\n'; next = readByte()) {
             if (line.length() == MOST_HEAD_CHARS) throw new ProtocolException("a line of the answer is too long");
             if (next != '\r') line.append((char) next);
         }
         return line.toString();
+    }
+
+    private int readByte() throws IOException {
+        if (inputAt == inputEnd) fill();
+        return input[inputAt++] & 0xff;
+    }
+
+    private void fill() throws IOException {
+        int count = in.read(input);
+        if (count < 0) throw new EOFException("the connection closed");
+        inputAt = 0;
+        inputEnd = count;
     }
 }

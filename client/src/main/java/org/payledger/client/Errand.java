@@ -1,33 +1,41 @@
 package org.payledger.client;
 
-import java.io.ByteArrayOutputStream;
 import java.net.URI;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A write, a notification or a look-up: a call that is safe to repeat, and small enough to share a stream. */
 abstract class Errand {
     /** Cold nodes fall silent in turn, and would otherwise pass the same backlog round and round. */
     private static final int MOST_COPIES = 2;
+    /** Less than a node takes in one line, even when a signed body has been escaped. */
+    private static final int MOST_LINE_BYTES = 48 * 1024;
 
     final Call<?> call;
-    /** Where it is best sent; see {@link Targets}. */
-    final int target;
+    /** About how many bytes its line has. */
+    final int size;
+    /** The call that came to its stream before it, and how many did, until they are put in a packet. */
+    @Nullable
+    Errand earlier;
+    int place;
     private final Streams streams;
     private final Runnable whenResent;
-    private final AtomicInteger copies = new AtomicInteger();
+    /** Only the latest attempt changes this. */
+    private volatile int copies;
     private volatile @Nullable URI lastNode;
 
     /** @param whenResent runs before the outcome is known, if the call was sent more than once */
-    Errand(Streams streams, Call<?> call, int target, Runnable whenResent) {
+    Errand(Streams streams, Call<?> call, int size, Runnable whenResent) {
         this.streams = streams;
         this.call = call;
-        this.target = target;
+        this.size = size;
         this.whenResent = whenResent;
     }
 
     /** Writes the fields of its line after the id, and the closing brace. */
-    abstract void writeFields(ByteArrayOutputStream line);
+    abstract void writeFields(JsonText line);
+
+    /** Where it is best sent; see {@link Targets}. It may cost a hash, so it is asked only where leaders are known. */
+    abstract int target();
 
     /** Makes an attempt in a request that ends, for when no stream is open. */
     abstract void sendWithoutStream();
@@ -37,30 +45,30 @@ abstract class Errand {
         return reply.recorded();
     }
 
-    boolean fitsInLine() {
-        return true;
-    }
-
     /** The node whose attempt last failed. */
     final @Nullable URI lastNode() {
         return lastNode;
     }
 
     final void send() {
-        if (!joinStream()) sendWithoutStream();
+        if (joinStream()) return;
+        call.watchDeadline();
+        sendWithoutStream();
     }
 
     final boolean joinStream() {
-        return fitsInLine() && streams.offer(this);
+        return size <= MOST_LINE_BYTES && streams.offer(this);
     }
 
     final boolean mayBeCopied() {
-        return copies.get() < MOST_COPIES;
+        return copies < MOST_COPIES;
     }
 
     /** Sends it again while a silent node still has it. */
     final void copy() {
-        copies.incrementAndGet();
+        int earlierCopies = copies;
+        copies = earlierCopies + 1;
+        call.watchDeadline();
         call.countResend();
         resent();
         send();
@@ -70,11 +78,21 @@ abstract class Errand {
         whenResent.run();
     }
 
+    /** See {@link Call#applied}. */
+    final @Nullable Runnable applied(AnswerLines line) {
+        Runnable ending = call.applied(line);
+        if (ending == null || call.unsettledAttempts() == 0) return ending;
+        return () -> {
+            resent();
+            ending.run();
+        };
+    }
+
     /** Ends the call, or sends it again. */
     final void settle(Reply reply, boolean refused) {
         if (call.unsettledAttempts() > 0) resent();
         lastNode = reply.node();
-        copies.set(0);
+        copies = 0;
         call.settle(reply, refused, this::send);
     }
 }

@@ -8,9 +8,13 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import org.payledger.client.model.Account;
+import org.payledger.client.model.Payment;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
@@ -24,11 +28,7 @@ public final class Json {
             .ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSSSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     /** Ignores fields that it does not know, so that an old client can talk to a new server. */
-    public static final JsonMapper MAPPER = mapper(new JsonFactory());
-
-    /** Keeps buffers with each thread, which is cheaper for the client's few, and dearer for a caller's virtual ones. */
-    static final JsonMapper ON_OWN_THREADS = mapper(
-            JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build());
+    public static final JsonMapper MAPPER = mapper();
 
     private Json() {}
 
@@ -37,14 +37,17 @@ public final class Json {
         return MICROSECONDS.format(time);
     }
 
-    private static JsonMapper mapper(JsonFactory factory) {
-        return JsonMapper.builder(factory)
+    private static JsonMapper mapper() {
+        return JsonMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
                 .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
                 .withConfigOverride(Map.class,
                         map -> map.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
-                .addModule(new SimpleModule().addSerializer(Instant.class, new TimeWriter()))
+                .addModule(new SimpleModule().addSerializer(Instant.class, new TimeWriter())
+                        .addDeserializer(Instant.class, new TokenReader<>(Documents::time))
+.addDeserializer(Payment.class, new TokenReader<>(Documents::payment))
+.addDeserializer(Account.class, new TokenReader<>(Documents::account)))
                 .build();
     }
 
@@ -52,6 +55,19 @@ public final class Json {
         @Override
         public void serialize(Instant value, JsonGenerator out, SerializationContext context) {
             out.writeString(time(value));
+        }
+    }
+
+    private static final class TokenReader<T> extends ValueDeserializer<T> {
+        private final Function<JsonParser, T> reader;
+
+        TokenReader(Function<JsonParser, T> reader) {
+            this.reader = reader;
+        }
+
+        @Override
+        public T deserialize(JsonParser json, DeserializationContext context) {
+            return reader.apply(json);
         }
     }
 }

@@ -13,14 +13,16 @@ final class Leaders {
 
     private final List<Stream> streams;
     private final List<JsonNode> routes;
-    private final @Nullable Stream[] byTarget = new Stream[Targets.COUNT];
+    private final @Nullable Stream[] byTarget;
 
     /** @param routes each stream's answer to {@code GET /v1/routes} */
     Leaders(List<Stream> streams, List<JsonNode> routes) {
         this.streams = List.copyOf(streams);
         this.routes = routes;
         // If few nodes lead, as when three have one shard, the others had better do the work of reading calls.
-        if (4 * routes.stream().filter(said -> !said.path("slots").isEmpty()).count() < 3L * streams.size()) return;
+        long leading = routes.stream().filter(said -> !said.path("slots").isEmpty()).count();
+        byTarget = new Stream[leading == 0 || 4 * leading < 3L * streams.size() ? 0 : Targets.COUNT];
+        if (byTarget.length == 0) return;
         int[] claims = new int[Targets.COUNT];
         for (int i = 0; i < streams.size(); i++) {
             for (JsonNode range : routes.get(i).path("slots")) {
@@ -51,7 +53,8 @@ final class Leaders {
     }
 
     @Nullable
-    Stream of(int target) {
+    Stream of(Errand errand) {
+        int target = byTarget.length == 0 ? Targets.ANY : errand.target();
         return target == Targets.ANY ? null : byTarget[target];
     }
 }

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.payledger.client.Dispatcher.Write;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.ApiKey;
 import org.payledger.client.model.Balance;
@@ -216,16 +216,16 @@ public final class LedgerClient {
     }
 
     public Optional<Transfer> findTransfer(String id) {
-        return await(ask(Query.of("/v1/transfers/%s", id), Targets.id(id), "transaction_not_found", Shape.TRANSFER));
+        return await(ask(Query.of("/v1/transfers/%s", id), () -> Targets.id(id), "transaction_not_found", Shape.TRANSFER));
     }
 
     public Optional<Transaction> transaction(String id) {
         return await(
-                ask(Query.of("/v1/transactions/%s", id), Targets.id(id), "transaction_not_found", Shape.TRANSACTION));
+                ask(Query.of("/v1/transactions/%s", id), () -> Targets.id(id), "transaction_not_found", Shape.TRANSACTION));
     }
 
     public Optional<Hold> hold(String id) {
-        return await(ask(Query.of("/v1/holds/%s", id), Targets.id(id), "hold_not_found", Shape.HOLD));
+        return await(ask(Query.of("/v1/holds/%s", id), () -> Targets.id(id), "hold_not_found", Shape.HOLD));
     }
 
     /** Takes a snapshot that holds everything acknowledged so far. */
@@ -324,29 +324,29 @@ public final class LedgerClient {
     }
 
     private <T> CompletableFuture<Outcome<T>> write(Query path, String key, Object body, Shape<T> shape) {
-        return dispatcher.write(new Write(path.text(), requireNonNull(key, "key"), body), Targets.key(key), timeout,
+        return dispatcher.write(path.text(), requireNonNull(key, "key"), body, () -> Targets.key(key), timeout,
                 shape, () -> {});
     }
 
     private <T> CompletableFuture<Outcome<T>> create(NewAccount account, Shape<T> shape, Runnable whenResent) {
-        return dispatcher.write(new Write("/v1/accounts", null, account), Targets.account(account.id()), timeout, shape,
+        return dispatcher.write("/v1/accounts", null, account, () -> Targets.account(account.id()), timeout, shape,
                 whenResent);
     }
 
     private Question<Account> askAccount(String id, @Nullable Instant asOf) {
-        return ask(Query.of("/v1/accounts/%s", id).with("as_of", asOf), Targets.account(id), "account_not_found",
+        return ask(Query.of("/v1/accounts/%s", id).with("as_of", asOf), () -> Targets.account(id), "account_not_found",
                 Shape.ACCOUNT);
     }
 
     private Question<Payment> askPayment(String id) {
-        return ask(Query.of("/v1/payments/%s", id), Targets.id(id), "payment_not_found", Shape.PAYMENT);
+        return ask(Query.of("/v1/payments/%s", id), () -> Targets.id(id), "payment_not_found", Shape.PAYMENT);
     }
 
     private Question<Payment> askPaymentByKey(String key) {
-        return ask(Query.of("/v1/payments").with("key", key), Targets.key(key), "payment_not_found", Shape.PAYMENT);
+        return ask(Query.of("/v1/payments").with("key", key), () -> Targets.key(key), "payment_not_found", Shape.PAYMENT);
     }
 
-    private <T> Question<T> ask(Query query, int target, String notFound, Shape<T> shape) {
+    private <T> Question<T> ask(Query query, IntSupplier target, String notFound, Shape<T> shape) {
         return new Question<>(dispatcher.lookUp(query.text(), target, timeout, shape), notFound);
     }
 
@@ -379,6 +379,7 @@ public final class LedgerClient {
     private JsonNode call(String method, String path, byte[] body, String... fields) {
         if (!path.startsWith("/") || path.startsWith("//")) throw new IllegalArgumentException("not a path: " + path);
         Call<JsonNode> call = new Call<>(transport, timeout, Shape.ANY, () -> {});
+        call.watchDeadline();
         attempt(call, Request.of(method, path, dispatcher.bearer(), body,
                 answer -> answer.isObject() && !answer.isEmpty() && Arrays.stream(fields).allMatch(answer::has),
                 method.equals("GET")));

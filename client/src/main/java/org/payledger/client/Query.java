@@ -25,6 +25,13 @@ record Query(String text) {
     }
 
     private static String escape(String value) {
-        return URLEncoder.encode(value, UTF_8).replace("+", "%20").replace("%3A", ":");
+        for (int i = 0; i < value.length(); i++) {
+            if (!isPlain(value.charAt(i))) return URLEncoder.encode(value, UTF_8).replace("+", "%20").replace("%3A", ":");
+        }
+        return value;
+    }
+
+    private static boolean isPlain(char c) {
+        return (c >= 'a' && c <= 'z') || (c >= '0' && c <= ':') || (c >= 'A' && c <= 'Z') || c == '-' || c == '_';
     }
 }

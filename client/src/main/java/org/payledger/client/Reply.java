@@ -3,7 +3,6 @@ package org.payledger.client;
 import java.net.URI;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
 import tools.jackson.databind.JsonNode;
 
@@ -11,10 +10,9 @@ import tools.jackson.databind.JsonNode;
  * The result of one attempt at one request.
  *
  * @param status the HTTP status, or 0 if there was no answer from the ledger
- * @param unread the body of a yes that came on a stream, which its call binds without a tree
  * @param copied whether the attempt was sent to a second node too
  */
-record Reply(URI node, int status, JsonNode body, byte @Nullable [] unread, boolean replayed, boolean copied) {
+record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copied) {
     /** A code that is missing here, as one of a later server may be, errs on the side of not paying twice. */
     private static final Set<String> RECORDED = Set.of("insufficient_funds", "account_not_found", "payment_not_found",
             "hold_not_found", "transaction_not_found", "currency_mismatch", "wrong_account_kind",
@@ -27,7 +25,7 @@ record Reply(URI node, int status, JsonNode body, byte @Nullable [] unread, bool
         boolean ours = status / 100 == 2
                 ? isAnswer.test(body)
                 : status >= 400 && body.path("code").isString() && body.path("retryable").isBoolean();
-        return ours ? new Reply(node, status, body, null, replayed, false) : foreign(node, status);
+        return ours ? new Reply(node, status, body, replayed, false) : foreign(node, status);
     }
 
     static Reply foreign(URI node, int status) {
@@ -35,8 +33,7 @@ record Reply(URI node, int status, JsonNode body, byte @Nullable [] unread, bool
     }
 
     static Reply none(URI node, String code, String detail) {
-        return new Reply(node, 0, Json.MAPPER.createObjectNode().put("code", code).put("detail", detail), null, false,
-                false);
+        return new Reply(node, 0, Json.MAPPER.createObjectNode().put("code", code).put("detail", detail), false, false);
     }
 
     static Reply late(URI node) {
@@ -44,7 +41,7 @@ record Reply(URI node, int status, JsonNode body, byte @Nullable [] unread, bool
     }
 
     Reply asCopied() {
-        return new Reply(node, status, body, unread, replayed, true);
+        return new Reply(node, status, body, replayed, true);
     }
 
     boolean answered() {

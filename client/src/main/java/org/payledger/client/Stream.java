@@ -1,70 +1,73 @@
 package org.payledger.client;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.URI;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.Attempts.Attempt;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * One connection that carries many calls, a line each, and takes their answers in any order. It has a thread that writes
- * and one that reads. Callers' code runs on neither, so a callback that blocks cannot stop it.
+ * One connection that carries many calls, a line each, and takes their answers in any order.
  *
- * <p>A packet costs a small node as much as twenty calls do. So a call leaves at once only if the node has none of this
- * stream's; otherwise packets keep a fifth of the recent latency apart. The busier a node is, the fewer it gets.
+ * <p>A packet costs a small node as much as twenty calls do. So packets keep a fifth of the recent latency apart, on
+ * average, and the busier a node is, the fewer it gets. A call that need not wait is written by its caller, and the
+ * others by the stream's own thread.
+ *
+ * <p>The thread that has read some answers completes their calls itself, so no answer waits for a thread to wake. A
+ * callback that blocks cannot stop the stream, as another thread then takes over the reading: beforehand on a quiet
+ * stream, and after two milliseconds on a busy one, where waking a thread for each packet would cost more than its calls.
  */
 final class Stream {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final int GAPS_IN_LATENCY = 5;
-    private static final int MOST_IN_PACKET = 400;
+    /** The gaps that a quiet stream may save up, so that calls which only happen to come together do not wait. */
+    private static final int GAPS_SAVED = 3;
+    /** Any socket has room for this much, so a caller that writes it is never held up by a node that does not read. */
+    private static final int MOST_BYTES_FOR_CALLER = 8 * 1024;
+    /** With this many calls unanswered, it reads at intervals and lets the answers gather. */
+    private static final int BUSY_LOAD = 32;
+    private static final long LONGEST_CALLBACKS_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int MOST_ANSWER_BYTES = 16 << 20;
     private static final long ROUTES_ID = 0;
-    private static final byte[] ROUTES = "{\"id\":0,\"method\":\"GET\",\"path\":\"/v1/routes\"}\n".getBytes(US_ASCII);
+    private static final String ROUTES = "{\"id\":0,\"method\":\"GET\",\"path\":\"/v1/routes\"}\n";
     private static final long ROUTES_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** One attempt. The stream's lock guards its fields until it has left {@code unanswered}. */
-    private static final class Sent {
-        final long id;
-        final Errand errand;
-        boolean written;
-        long writtenNanos;
-        /** A later attempt has taken over, so only a verdict on this one still counts. */
-        boolean superseded;
-
-        Sent(long id, Errand errand) {
-            this.id = id;
-            this.errand = errand;
-        }
+    private static final class Absence {
+        final long sinceNanos = System.nanoTime();
     }
 
     final URI node;
     private final Transport transport;
     private final Duplex socket;
     private final Runnable whenChanged;
-    private final Map<Long, Sent> unanswered = new LinkedHashMap<>();
-    private final ArrayDeque<Sent> unwritten = new ArrayDeque<>();
-    private long lastId = ROUTES_ID;
-    private long gapNanos = SHORTEST_GAP_NANOS;
-    /** When it was made, last answered, or was given a call while it had none. */
-    private volatile long quietSinceNanos = System.nanoTime();
-    private volatile int load;
+    private final Attempts attempts = new Attempts();
+    private final AtomicBoolean closed = new AtomicBoolean();
+    /** Guards the socket's output and {@code routesNanos}. */
+    private final ReentrantLock writing = new ReentrantLock();
+    private long routesNanos = System.nanoTime();
+    /** What has been read of the next answer. Each reader hands these to the next. */
+    private byte[] answers = new byte[Duplex.BUFFER_BYTES];
+    private int answersLength;
+    /** The reader, while it is running callbacks and means to read on afterwards. */
+    private final AtomicReference<@Nullable Absence> absence = new AtomicReference<>();
+    private volatile @Nullable Thread writer;
+    private volatile boolean writerIsIdle;
+    private volatile long gapNanos = SHORTEST_GAP_NANOS;
+    private volatile long nextPacketNanos = System.nanoTime();
+    private volatile long answeredNanos = System.nanoTime();
     private volatile boolean connected;
     private volatile boolean opened;
-    private volatile boolean closed;
     private volatile boolean silent;
     private volatile JsonNode routes = MissingNode.getInstance();
 
@@ -81,14 +84,20 @@ final class Stream {
      * for the end of the request or of the answer.
      */
     void start(String authorization) {
-        transport.execute(() -> runUntilBroken(() -> {
-            socket.post(transport.tls(), authorization);
-            connected = true;
-            socket.write(ROUTES);
-            socket.readHead();
-            transport.execute(() -> runUntilBroken(this::writePackets));
+        transport.execute(() -> {
+            try {
+                socket.post(transport::tls, authorization);
+                connected = true;
+                socket.beginChunk().ascii(ROUTES);
+                socket.endChunk();
+                socket.readHead();
+            } catch (IOException | RuntimeException e) {
+                breakOff(e);
+                return;
+            }
+            transport.execute(this::writePackets);
             readAnswers();
-        }));
+        });
     }
 
     boolean hasConnected() {
@@ -100,7 +109,7 @@ final class Stream {
     }
 
     boolean isClosed() {
-        return closed;
+        return closed.get();
     }
 
     /** Whether it has had calls for a while, and has answered none since but with 503. */
@@ -108,13 +117,15 @@ final class Stream {
         return silent;
     }
 
+    /** How long ago it was made, last answered, or was given a call while it had none. */
     long quietNanos() {
-        return System.nanoTime() - quietSinceNanos;
+        long nowNanos = System.nanoTime();
+        return Math.min(nowNanos - answeredNanos, silent ? Long.MAX_VALUE : nowNanos - attempts.busySinceNanos());
     }
 
     /** How many calls it has not answered. */
     int load() {
-        return load;
+        return attempts.count();
     }
 
     /** What its node last said of the slots that it leads. */
@@ -122,192 +133,198 @@ final class Stream {
         return routes;
     }
 
-    /** Takes a call, unless it is closed. */
-    synchronized boolean add(Errand errand) {
-        if (closed) return false;
-        if (unanswered.isEmpty() && !silent) quietSinceNanos = System.nanoTime();
-        Sent sent = new Sent(++lastId, errand);
-        unanswered.put(sent.id, sent);
-        load = unanswered.size();
-        unwritten.add(sent);
-        if (unwritten.size() == 1) notifyAll();
-        return true;
+    void add(Errand errand) {
+        int waiting = attempts.add(errand);
+        if (isClosed()) {
+            fail(attempts.takeAll(), closing());
+        } else if (waiting == 1 ? !writeAtOnce(errand) && writerIsIdle : waiting == Attempts.MOST_IN_PACKET) {
+            LockSupport.unpark(writer);
+        }
     }
 
     /** Notices silence, and gives up on the attempts that have had their time. */
     void watch() {
-        List<Sent> expired = new ArrayList<>();
-        synchronized (this) {
-            if (load > 0 && quietNanos() >= transport.silence().toNanos()) silent = true;
-            long nowNanos = System.nanoTime();
-            for (Iterator<Sent> oldest = unanswered.values().iterator(); oldest.hasNext();) {
-                Sent sent = oldest.next();
-                if (!sent.written || nowNanos - sent.writtenNanos < transport.attemptNanos(0)) break;
-                if (nowNanos - sent.writtenNanos < transport.attemptNanos(sent.errand.call.unsettledAttempts()))
-                    continue;
-                oldest.remove();
-                expired.add(sent);
-            }
-            load = unanswered.size();
-        }
-        fail(expired, Reply.late(node));
-        if (silent && (load == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
+        relieveReader();
+        List<Attempt> late = attempts.takeLate(transport);
+        fail(late, Reply.late(node));
+        if ((attempts.bytes() > 0 || !late.isEmpty()) && quietNanos() >= transport.silence().toNanos()) silent = true;
+        if (silent && (load() == 0 || quietNanos() >= transport.attemptNanos(0))) close(Reply.late(node));
     }
 
-    /** Gives up the calls that it has not given up before, for another node to try. Their answers here still count. */
-    synchronized List<Errand> supersede() {
-        List<Errand> errands = new ArrayList<>();
-        for (Sent sent : unanswered.values()) {
-            if (sent.superseded || !sent.errand.mayBeCopied()) continue;
-            errands.add(sent.errand);
-            sent.superseded = true;
-        }
-        return errands;
+    List<Errand> supersede() {
+        return attempts.supersede();
     }
 
     /** Closes it if it has no calls. */
-    synchronized void retire() {
-        if (unanswered.isEmpty()) shut();
+    void retire() {
+        if (load() == 0) close(closing());
+    }
+
+    private Reply closing() {
+        return Reply.none(node, "unreachable", "the stream to " + node + " was closed");
+    }
+
+    private void breakOff(Exception cause) {
+        close(Reply.none(node, "unreachable", node + ": " + cause));
     }
 
     private void close(Reply why) {
-        List<Sent> lost;
-        synchronized (this) {
-            if (closed) return;
-            lost = List.copyOf(unanswered.values());
-            unanswered.clear();
-            unwritten.clear();
-            shut();
-        }
+        if (closed.getAndSet(true)) return;
+        socket.close();
+        LockSupport.unpark(writer);
+        List<Attempt> lost = attempts.takeAll();
         if (silent || !lost.isEmpty()) transport.nodes().fail(node);
         transport.execute(whenChanged);
         fail(lost, why);
     }
 
-    private synchronized void shut() {
-        closed = true;
-        socket.close();
-        notifyAll();
+    private void fail(List<Attempt> failed, Reply why) {
+        if (!failed.isEmpty()) transport.execute(() -> failed.forEach(attempt -> attempt.settle(why)));
     }
 
-    private void fail(List<Sent> attempts, Reply why) {
-        if (attempts.isEmpty()) return;
-        transport.execute(() -> attempts.forEach(sent -> settle(sent, why)));
-    }
-
-    private static void settle(Sent sent, Reply reply) {
-        boolean refused = !reply.succeeded() && sent.errand.isRefusal(reply);
-        if (sent.superseded) sent.errand.call.conclude(reply, refused);
-        else
-            sent.errand.settle(reply, refused);
-    }
-
-    private interface Work {
-        void run() throws IOException, InterruptedException;
-    }
-
-    private void runUntilBroken(Work work) {
+    private boolean writeAtOnce(Errand errand) {
+        if (attempts.bytes() + errand.size > MOST_BYTES_FOR_CALLER || silent) return false;
+        if ((attempts.bytes() > 0 && nextPacketNanos - System.nanoTime() > 0) || !writing.tryLock()) return false;
         try {
-            work.run();
-        } catch (IOException | InterruptedException | RuntimeException e) {
-            close(Reply.none(node, "unreachable", node + ": " + e));
+            return writePacket(MOST_BYTES_FOR_CALLER);
+        } finally {
+            writing.unlock();
         }
     }
 
-    private void writePackets() throws IOException, InterruptedException {
-        var packet = new ByteArrayOutputStream();
-        long lastNanos = System.nanoTime();
-        long routesNanos = lastNanos;
-        while (!closed) {
-            LockSupport.parkNanos(lastNanos + awaitCalls() - System.nanoTime());
-            lastNanos = System.nanoTime();
-            packet.reset();
-            for (Sent sent : takePacket(lastNanos)) {
-                packet.writeBytes(("{\"id\":" + sent.id + ",").getBytes(US_ASCII));
-                sent.errand.writeFields(packet);
-                packet.write('\n');
+    private void writePackets() {
+        writer = Thread.currentThread();
+        while (!isClosed()) {
+            relieveReader();
+            long waitNanos = nextPacketNanos - System.nanoTime();
+            if (waitNanos > 0 && !attempts.hasFullPacket()) {
+                LockSupport.parkNanos(waitNanos);
+            } else if (attempts.hasUnwritten()) {
+                writing.lock();
+                try {
+                    writePacket(Integer.MAX_VALUE);
+                } finally {
+                    writing.unlock();
+                }
+            } else {
+                writerIsIdle = true;
+                if (!attempts.hasUnwritten() && !isClosed()) {
+                    LockSupport.parkNanos(load() >= BUSY_LOAD || absence.get() != null ? LONGEST_CALLBACKS_NANOS : Long.MAX_VALUE);
+                }
+                writerIsIdle = false;
             }
-            if (lastNanos - routesNanos >= ROUTES_INTERVAL_NANOS) {
-                routesNanos = lastNanos;
-                packet.writeBytes(ROUTES);
+        }
+    }
+
+    /** Writes the next packet, unless more bytes than these are unanswered. Returns whether that was all. */
+    private boolean writePacket(int mostBytes) {
+        long nowNanos = System.nanoTime();
+        Attempts.Lines lines = attempts.nextPacket(nowNanos, mostBytes);
+        if (lines == null) return false;
+        long gap = gapNanos;
+        nextPacketNanos = nowNanos + gap + Math.min(0, Math.max(-GAPS_SAVED * gap, nextPacketNanos - nowNanos));
+        try {
+            JsonText packet = socket.beginChunk();
+            for (int i = 0; i < lines.errands().length; i++) {
+                Errand errand = lines.errands()[i];
+                if (errand == null) continue;
+                errand.writeFields(packet.ascii("{\"id\":").number(lines.firstId() + i).ascii(","));
+                packet.ascii("\n");
             }
-            if (packet.size() > 0) socket.write(packet.toByteArray());
-        }
-    }
-
-    /** Returns how long after the last packet the next may leave. */
-    private synchronized long awaitCalls() throws InterruptedException {
-        while (unwritten.isEmpty() && !closed)
-            wait();
-        return unwritten.size() == unanswered.size() || unwritten.size() >= MOST_IN_PACKET ? 0 : gapNanos;
-    }
-
-    private synchronized List<Sent> takePacket(long nowNanos) {
-        List<Sent> packet = new ArrayList<>();
-        while (!unwritten.isEmpty() && packet.size() < MOST_IN_PACKET) {
-            Sent sent = unwritten.remove();
-            sent.written = true;
-            sent.writtenNanos = nowNanos;
-            if (sent.superseded || sent.errand.call.outcome().isDone()) unanswered.remove(sent.id);
-            else
-                packet.add(sent);
-        }
-        load = unanswered.size();
-        return packet;
-    }
-
-    private void readAnswers() throws IOException {
-        byte[] buffer = new byte[Duplex.BUFFER_BYTES];
-        for (int length = 0; !closed;) {
-            if (length == MOST_ANSWER_BYTES) throw new ProtocolException("an answer is too long");
-            if (length == buffer.length) buffer = Arrays.copyOf(buffer, 2 * length);
-            length += socket.read(buffer, length);
-            int end = length;
-            while (end > 0 && buffer[end - 1] != '\n')
-                end--;
-            if (end > 0) receive(AnswerLine.readAll(buffer, end));
-            length -= end;
-            System.arraycopy(buffer, end, buffer, 0, length);
-        }
-    }
-
-    private void receive(List<AnswerLine> lines) {
-        List<@Nullable Sent> attempts = match(lines);
-        transport.execute(() -> {
-            for (int i = 0; i < lines.size(); i++) {
-                Sent sent = attempts.get(i);
-                if (sent != null) settle(sent, lines.get(i).reply(node));
+            if (nowNanos - routesNanos >= ROUTES_INTERVAL_NANOS) {
+                routesNanos = nowNanos;
+                packet.ascii(ROUTES);
             }
-        });
-        for (AnswerLine line : lines) {
-            if (line.id() == ROUTES_ID) learn(Json.MAPPER.readTree(line.body()));
+            socket.endChunk();
+        } catch (IOException | RuntimeException e) {
+            breakOff(e);
+        }
+        return lines.last();
+    }
+
+    private void readAnswers() {
+        for (boolean reading = true; reading;) {
+            List<Runnable> endings = new ArrayList<>();
+            boolean more = false;
+            try {
+                while (endings.isEmpty())
+                    more = readPacket(endings);
+            } catch (IOException | RuntimeException e) {
+                breakOff(e);
+            }
+            reading = !isClosed() && load() >= BUSY_LOAD;
+            var away = new Absence();
+            if (reading) absence.set(away);
+            else if (!isClosed()) transport.execute(this::readAnswers);
+            endings.forEach(Runnable::run);
+            reading = reading && absence.compareAndSet(away, null);
+            if (reading && !more) LockSupport.parkNanos(away.sinceNanos + gapNanos / 2 - System.nanoTime());
         }
     }
 
-    private void learn(JsonNode newRoutes) {
-        routes = newRoutes;
+    private void relieveReader() {
+        Absence away = absence.get();
+        if (away != null && System.nanoTime() - away.sinceNanos > LONGEST_CALLBACKS_NANOS
+                && absence.compareAndSet(away, null)) {
+            transport.execute(this::readAnswers);
+        }
+    }
+
+    /** Returns whether more has probably come already. */
+    private boolean readPacket(List<Runnable> endings) throws IOException {
+        if (answersLength == MOST_ANSWER_BYTES) throw new ProtocolException("an answer is too long");
+        if (answersLength == answers.length) answers = Arrays.copyOf(answers, 2 * answersLength);
+        int before = answersLength;
+        answersLength += socket.read(answers, before);
+        int end = answersLength;
+        while (end > before && answers[end - 1] != '\n')
+            end--;
+        if (end == before) return true;
+        try (var lines = new AnswerLines(answers, end)) {
+            receive(lines, endings);
+        }
+        answersLength -= end;
+        System.arraycopy(answers, end, answers, 0, answersLength);
+        return answersLength > 0 || socket.hasInput();
+    }
+
+    private void receive(AnswerLines lines, List<Runnable> endings) throws ProtocolException {
+        Attempt last = null;
+        while (lines.next()) {
+            if (lines.id() == ROUTES_ID) learn(lines.body(Shape.ANY));
+            Attempt attempt = attempts.take(lines.id());
+            if (attempt == null) continue;
+            endings.add(ending(attempt, lines));
+            // A node that is cut off from the others still says 503, and that must not count for it.
+            if (lines.status() != 503) last = attempt;
+        }
+        if (last == null) return;
+        long nowNanos = System.nanoTime();
+        answeredNanos = nowNanos;
+        silent = false;
+        long gap = gapNanos;
+        long fitting = Math.min(LONGEST_GAP_NANOS, (nowNanos - last.writtenNanos()) / GAPS_IN_LATENCY);
+        gapNanos = Math.max(SHORTEST_GAP_NANOS, gap + (fitting - gap) / 8);
+    }
+
+    /** Reads the body of an answer, and returns what is then to be done. It throws nothing, so no call is dropped. */
+    private Runnable ending(Attempt attempt, AnswerLines line) {
+        if (line.status() / 100 == 2) {
+            Runnable applied = attempt.errand().applied(line);
+            if (applied != null) return applied;
+        }
+        JsonNode body = line.status() / 100 == 2 ? null : line.body(Shape.ANY);
+        Reply reply = body == null
+                ? Reply.foreign(node, line.status())
+                : Reply.of(node, line.status(), body, line.replayed(), answer -> false);
+        return () -> attempt.settle(reply);
+    }
+
+    private void learn(@Nullable JsonNode newRoutes) {
+        // An answer that has none, such as a 429, says nothing against the last.
+        if (newRoutes != null && newRoutes.has("slots")) routes = newRoutes;
         if (opened) return;
         opened = true;
         transport.execute(whenChanged);
-    }
-
-    private synchronized List<@Nullable Sent> match(List<AnswerLine> lines) {
-        long nowNanos = System.nanoTime();
-        List<@Nullable Sent> attempts = new ArrayList<>(lines.size());
-        Sent last = null;
-        for (AnswerLine line : lines) {
-            Sent sent = unanswered.remove(line.id());
-            attempts.add(sent);
-            // A node that is cut off from the others still says 503, and that must not count for it.
-            if (sent != null && line.status() != 503) last = sent;
-        }
-        load = unanswered.size();
-        if (last != null) {
-            quietSinceNanos = nowNanos;
-            silent = false;
-            long gap = Math.min(LONGEST_GAP_NANOS, (nowNanos - last.writtenNanos) / GAPS_IN_LATENCY);
-            gapNanos = Math.max(SHORTEST_GAP_NANOS, gapNanos + (gap - gapNanos) / 8);
-        }
-        return attempts;
     }
 }

@@ -94,12 +94,13 @@ final class Streams {
             transport.execute(this::tick);
         }
         Stream stream = choose(errand);
-        return stream != null && stream.add(errand);
+        if (stream != null) stream.add(errand);
+        return stream != null;
     }
 
     private @Nullable Stream choose(Errand errand) {
         Leaders known = leaders;
-        Stream leader = known.of(errand.target);
+        Stream leader = known.of(errand);
         if (leader != null && cost(leader, errand) < FAILED_LAST) return leader;
         List<Stream> open = known.streams();
         if (open.isEmpty()) return null;

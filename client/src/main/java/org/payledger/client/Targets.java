@@ -18,7 +18,7 @@ final class Targets {
     static final int COUNT = SLOTS + (1 << 12);
 
     private static final int SHARD_DIGITS = 4;
-    private static final MessageDigest SHA_256 = sha256();
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Targets::sha256);
 
     private Targets() {}
 
@@ -29,12 +29,7 @@ final class Targets {
     static int key(String key) {
         int tagEnd = key.startsWith("{") ? key.indexOf('}') : -1;
         if (tagEnd > 1) return account(key.substring(1, tagEnd));
-        try {
-            byte[] digest = ((MessageDigest) SHA_256.clone()).digest(key.getBytes(UTF_8));
-            return (int) ByteBuffer.wrap(digest).getLong(Long.BYTES) & (SLOTS - 1);
-        } catch (CloneNotSupportedException e) {
-            throw new IllegalStateException("the JDK's SHA-256 can be copied", e);
-        }
+        return (int) ByteBuffer.wrap(SHA_256.get().digest(key.getBytes(UTF_8))).getLong(Long.BYTES) & (SLOTS - 1);
     }
 
     /** The shard that made a payment, a transfer or a hold. */

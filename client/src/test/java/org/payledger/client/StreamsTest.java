@@ -140,6 +140,43 @@ class StreamsTest {
     }
 
     @Test
+    void callbacksThatBlockOnABusyStreamDelayNoLaterAnswers() throws InterruptedException {
+        openStreams();
+        var attached = new CompletableFuture<Boolean>();
+        nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") || !attached.join() ? null : applied(key(line)));
+        var stalled = IntStream.range(0, 600).mapToObj(i -> client.transfer("stalled" + i, TRANSFER)).toList();
+        var blocked = new CountDownLatch(1);
+        var released = new CompletableFuture<Boolean>();
+        client.transfer("blocking", TRANSFER).thenRun(() -> {
+            blocked.countDown();
+            released.join();
+        });
+        attached.complete(true);
+        blocked.await();
+        transferAll("k", 300);
+        released.complete(true);
+        assertThat(stalled).noneMatch(CompletableFuture::isDone).allMatch(call -> call.cancel(false));
+    }
+
+    @Test
+    void aCallThatNoStreamAnswersEndsAtItsDeadline() {
+        openStreams();
+        nodes.forEach(node -> node.script = line -> null);
+        assertThat(client.withTimeout(Duration.ofMillis(600)).transfer("k", TRANSFER).join())
+                .isEqualTo(new Outcome.Unknown<>(new Problem(0, "timeout", "no answer within 600 ms")));
+    }
+
+    @Test
+    void manyThreadsEachGetTheirOwnAnswers() {
+        openStreams();
+        IntStream.range(0, 8).mapToObj(thread -> CompletableFuture.runAsync(() -> {
+            for (int round = 0; round < 10; round++)
+                transferAll(thread + "-" + round + "-", 1 + 5 * round);
+        }, task -> new Thread(task).start())).toList().forEach(CompletableFuture::join);
+        assertThat(nodes.stream().flatMap(node -> node.lines.stream()).map(StreamsTest::key)).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aGatewayThatHoldsAnswersBackGetsBatches() throws IOException {
         CountDownLatch asked = new CountDownLatch(1);
         try (var gateway = new FakeNode(HttpServer.create(),

@@ -1,0 +1,234 @@
+package org.payledger.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that one stream has not answered. A caller adds one without a lock. They are then kept by packet, so a call
+ * needs no entry in a map and no clock of its own: its id is its packet's number and its place there.
+ */
+final class Attempts {
+    static final int MOST_IN_PACKET = 400;
+    private static final int IDS_IN_PACKET = 1000;
+
+    /**
+     * An attempt that has left the table.
+     *
+     * @param superseded a later attempt has taken over, so only a verdict on this one still counts
+     */
+    record Attempt(Errand errand, boolean superseded, long writtenNanos) {
+        void settle(Reply reply) {
+            boolean refused = !reply.succeeded() && errand.isRefusal(reply);
+            if (superseded) errand.call.conclude(reply, refused);
+            else
+                errand.settle(reply, refused);
+        }
+    }
+
+    /**
+     * The calls to write, whose ids count up from the first. Those that are null are no longer wanted.
+     *
+     * @param last whether no other packet waits
+     */
+    record Lines(long firstId, @Nullable Errand[] errands, boolean last) {}
+
+    private static final class Packet {
+        final long number;
+        final long madeNanos = System.nanoTime();
+        final ArrayList<@Nullable Errand> errands = new ArrayList<>();
+        final BitSet superseded = new BitSet(0);
+        int left;
+        boolean written;
+        long writtenNanos;
+        boolean watched;
+
+        Packet(long number) {
+            this.number = number;
+        }
+    }
+
+    /** The calls that are in no packet yet, as a chain from the latest. */
+    private final AtomicReference<@Nullable Errand> arrivals = new AtomicReference<>();
+    private final Map<Long, Packet> packets = new LinkedHashMap<>();
+    private final ArrayDeque<Packet> unwritten = new ArrayDeque<>();
+    private final ArrayDeque<Errand> inOrder = new ArrayDeque<>();
+    /** Answers come in runs from one packet. */
+    private Packet lastAnswered = new Packet(0);
+    private long lastNumber;
+    private volatile int packed;
+    private volatile int packedBytes;
+    private volatile long busySinceNanos = System.nanoTime();
+
+    /** Adds a call, and returns about how many are now in no packet. */
+    int add(Errand errand) {
+        while (true) {
+            Errand latest = arrivals.get();
+            int place = latest == null ? 1 : latest.place + 1;
+            errand.earlier = latest;
+            errand.place = place;
+            if (arrivals.compareAndSet(latest, errand)) return place;
+        }
+    }
+
+    int count() {
+        return packed + arriving();
+    }
+
+    private int arriving() {
+        Errand latest = arrivals.get();
+        return latest == null ? 0 : latest.place;
+    }
+
+    /** The size of the calls that are in packets. */
+    int bytes() {
+        return packedBytes;
+    }
+
+    /** When it was last given a call while it had none. */
+    long busySinceNanos() {
+        return busySinceNanos;
+    }
+
+    synchronized boolean hasUnwritten() {
+        return !unwritten.isEmpty() || arrivals.get() != null;
+    }
+
+    synchronized boolean hasFullPacket() {
+        return unwritten.size() > 1 || arriving() >= MOST_IN_PACKET;
+    }
+
+    /** Takes the next packet to write, if there is one and no more bytes than these are unanswered. */
+    synchronized @Nullable Lines nextPacket(long nowNanos, int mostBytes) {
+        pack();
+        Packet packet = packedBytes > mostBytes ? null : unwritten.poll();
+        if (packet == null) return null;
+        packet.written = true;
+        packet.writtenNanos = nowNanos;
+        for (int i = 0; i < packet.errands.size(); i++) {
+            Errand errand = packet.errands.get(i);
+            if (errand != null && (packet.superseded.get(i) || errand.call.hasEnded())) remove(packet, i, errand);
+        }
+        if (packet.left == 0) packets.remove(packet.number);
+        return new Lines(packet.number * IDS_IN_PACKET, packet.errands.toArray(new Errand[0]), unwritten.isEmpty());
+    }
+
+    /** Removes the attempt that an answer is for, unless it has been given up. */
+    synchronized @Nullable Attempt take(long id) {
+        Packet packet = lastAnswered.number == id / IDS_IN_PACKET ? lastAnswered : packets.get(id / IDS_IN_PACKET);
+        int place = (int) (id % IDS_IN_PACKET);
+        if (packet == null || !packet.written || place < 0 || place >= packet.errands.size()) return null;
+        lastAnswered = packet;
+        Errand errand = packet.errands.get(place);
+        if (errand == null) return null;
+        Attempt attempt = remove(packet, place, errand);
+        if (packet.left == 0) packets.remove(packet.number);
+        return attempt;
+    }
+
+    /** Removes every attempt. */
+    synchronized List<Attempt> takeAll() {
+        pack();
+        unwritten.clear();
+        return takeIf(packet -> true, attempt -> true);
+    }
+
+    /** Removes the attempts that have had their time, and has the deadline watched of each call that has waited a while. */
+    synchronized List<Attempt> takeLate(Transport transport) {
+        pack();
+        long nowNanos = System.nanoTime();
+        for (Packet packet : packets.values()) {
+            if (nowNanos - packet.madeNanos < Deadlines.UNWATCHED_NANOS) break;
+            if (packet.watched) continue;
+            packet.watched = true;
+            for (Errand errand : packet.errands) {
+                if (errand != null) errand.call.watchDeadline();
+            }
+        }
+        return takeIf(packet -> packet.written && nowNanos - packet.writtenNanos >= transport.attemptNanos(0),
+                attempt -> nowNanos - attempt.writtenNanos() >= transport
+                        .attemptNanos(attempt.errand().call.unsettledAttempts()));
+    }
+
+    /** Gives up the calls that it has not given up before, for another node to try. Their answers here still count. */
+    synchronized List<Errand> supersede() {
+        pack();
+        List<Errand> errands = new ArrayList<>();
+        for (Packet packet : packets.values()) {
+            for (int i = 0; i < packet.errands.size(); i++) {
+                Errand errand = packet.errands.get(i);
+                if (errand == null || packet.superseded.get(i) || !errand.mayBeCopied()) continue;
+                errands.add(errand);
+                packet.superseded.set(i);
+            }
+        }
+        return errands;
+    }
+
+    /** Looks at the packets from the oldest, until one is not {@code due}. */
+    private List<Attempt> takeIf(Predicate<Packet> due, Predicate<Attempt> wanted) {
+        List<Attempt> taken = new ArrayList<>();
+        for (Iterator<Packet> oldest = packets.values().iterator(); oldest.hasNext();) {
+            Packet packet = oldest.next();
+            if (!due.test(packet)) break;
+            for (int i = 0; i < packet.errands.size(); i++) {
+                Errand errand = packet.errands.get(i);
+                if (errand != null && wanted.test(attempt(packet, i, errand))) taken.add(remove(packet, i, errand));
+            }
+            if (packet.left == 0) oldest.remove();
+        }
+        return taken;
+    }
+
+    private static Attempt attempt(Packet packet, int place, Errand errand) {
+        return new Attempt(errand, packet.superseded.get(place), packet.writtenNanos);
+    }
+
+    private Attempt remove(Packet packet, int place, Errand errand) {
+        packet.errands.set(place, null);
+        packet.left--;
+        count(-1, -errand.size);
+        return attempt(packet, place, errand);
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes them.
+    private void count(int calls, int bytes) {
+        packed += calls;
+        packedBytes += bytes;
+    }
+
+    /** Puts the calls that have arrived into packets. */
+    private void pack() {
+        for (Errand errand = arrivals.getAndSet(null); errand != null;) {
+            inOrder.addFirst(errand);
+            Errand earlier = errand.earlier;
+            errand.earlier = null;
+            errand = earlier;
+        }
+        if (inOrder.isEmpty()) return;
+        if (packed == 0) busySinceNanos = System.nanoTime();
+        int calls = inOrder.size();
+        int bytes = 0;
+        for (Errand errand = inOrder.poll(); errand != null; errand = inOrder.poll()) {
+            Packet packet = unwritten.peekLast();
+            if (packet == null || packet.errands.size() == MOST_IN_PACKET) {
+                packet = new Packet(++lastNumber);
+                packet.errands.ensureCapacity(Math.min(MOST_IN_PACKET, inOrder.size() + 1));
+                packets.put(packet.number, packet);
+                unwritten.add(packet);
+            }
+            packet.errands.add(errand);
+            packet.left++;
+            packet.watched = false;
+            bytes += errand.size;
+        }
+        count(calls, bytes);
+    }
+}

@@ -1,0 +1,66 @@
+package org.payledger.client;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.Notification;
+
+/** Writes the bodies of requests: by hand those that come in millions, and the others with Jackson. */
+public final class Bodies {
+    private Bodies() {}
+
+    /** A write as a batch has it. The path is escaped as for a URL, and so needs no escaping in JSON. */
+    public static JsonText item(JsonText out, String path, @Nullable String key, Object body) {
+        out.ascii("{\"path\":\"").ascii(path).ascii("\"");
+        optional(out, ",\"key\":", key);
+        return write(out.ascii(",\"body\":"), body).ascii("}");
+    }
+
+    /** Takes one of the model's requests. */
+    public static JsonText write(JsonText out, Object body) {
+        if (body instanceof NewPayment payment) return payment(out, payment);
+        if (body instanceof Notification notification) return notification(out, notification);
+        if (body instanceof NewAccount account) return account(out, account);
+        return out.value(body);
+    }
+
+    private static JsonText payment(JsonText out, NewPayment payment) {
+        out.ascii("{\"customer\":").string(payment.customer()).ascii(",\"merchant\":").string(payment.merchant())
+                .ascii(",\"amount\":").number(payment.amount()).ascii(",\"fee\":").number(payment.fee())
+                .ascii(",\"currency\":").string(payment.currency());
+        if (payment.metadata() == null || payment.metadata().isEmpty()) return out.ascii("}");
+        String before = ",\"metadata\":{";
+        for (Map.Entry<String, String> field : payment.metadata().entrySet()) {
+            out.ascii(before).string(field.getKey()).ascii(":").string(field.getValue());
+            before = ",";
+        }
+        return out.ascii("}}");
+    }
+
+    private static JsonText notification(JsonText out, Notification notification) {
+        out.ascii("{\"id\":").string(notification.id()).ascii(",\"type\":").string(notification.type());
+        optional(out, ",\"payment\":", notification.payment());
+        optional(out, ",\"payment_key\":", notification.paymentKey());
+        optional(out, ",\"refund\":", notification.refund());
+        optional(out, ",\"dispute\":", notification.dispute());
+        Long amount = notification.amount();
+        if (amount != null) out.ascii(",\"amount\":").number(amount);
+        return out.ascii("}");
+    }
+
+    private static JsonText account(JsonText out, NewAccount account) {
+        out.ascii("{\"id\":").string(account.id());
+        if (account.kind() != null) {
+            out.ascii(account.kind() == NewAccount.Kind.CUSTOMER ? ",\"kind\":\"customer\"" : ",\"kind\":\"merchant\"");
+        }
+        out.ascii(",\"currency\":").string(account.currency()).ascii(",\"opening_balance\":")
+                .number(account.openingBalance());
+        if (account.creditLimit() != 0) out.ascii(",\"credit_limit\":").number(account.creditLimit());
+        return out.ascii("}");
+    }
+
+    private static void optional(JsonText out, String name, @Nullable String value) {
+        if (value != null) out.ascii(name).string(value);
+    }
+}

@@ -1,0 +1,24 @@
+package org.payledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.client.model.NewAccount;
+import org.payledger.client.model.NewPayment;
+import org.payledger.client.model.Notification;
+
+class BodiesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "plain", "a\"b\\c\n\u007f", "café 💳", "half \ud83d"})
+    void whatIsWrittenByHandIsWhatJacksonWouldWrite(String text) {
+        for (Object body : List.of(new NewPayment(text, "m", Long.MAX_VALUE, -10, "USD", Map.of("é\"", text, "n", "v")),
+                new NewAccount(text, NewAccount.Kind.MERCHANT, "USD", 0, 100),
+                new Notification(text, "refund.failed", null, text, "re", "dp", 9L), Notification.failed(text, "p"))) {
+            assertThat(Json.MAPPER.readTree(Bodies.write(new JsonText(1), body).toBytes()))
+                    .isEqualTo(Json.MAPPER.readTree(Json.MAPPER.writeValueAsBytes(body)));
+        }
+    }
+}
