@@ -3,9 +3,9 @@ package org.payledger.tools.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.payledger.tools.load.Response;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -18,7 +18,7 @@ import tools.jackson.core.util.JsonRecyclerPools;
  * The answer to a single request or to one item of a batch.
  *
  * @param resent the request went out more than once, so that its first answer may have been lost
- * @param digest a hash of the body's bytes; 0 for an item of a batch
+ * @param digest a hash of the body's bytes; 0 through the Java client, which keeps none
  */
 record Answer(int status, boolean replayed, boolean resent, int digest, Body body) {
     static final int UNREADABLE = -1;
@@ -31,7 +31,7 @@ record Answer(int status, boolean replayed, boolean resent, int digest, Body bod
         try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), response.body())) {
             if (json.nextToken() != JsonToken.START_OBJECT) return unreadable(response);
             return new Answer(response.status(), response.replayed(), response.attempts() > 1,
-                    Arrays.hashCode(response.body()), Body.read(json));
+                    digest(response.body(), 0, response.body().length), Body.read(json));
         } catch (JacksonException _) {
             return unreadable(response);
         }
@@ -45,7 +45,7 @@ record Answer(int status, boolean replayed, boolean resent, int digest, Body bod
             for (String name = json.nextName(); name != null; name = json.nextName()) {
                 if (json.nextToken() == JsonToken.START_ARRAY && name.equals("results")) {
                     while (json.nextToken() == JsonToken.START_OBJECT) {
-                        items.add(item(json, response.attempts() > 1));
+                        items.add(item(json, response));
                     }
                 } else {
                     json.skipChildren();
@@ -59,7 +59,8 @@ record Answer(int status, boolean replayed, boolean resent, int digest, Body bod
                 : Collections.nCopies(size, unreadable(response));
     }
 
-    private static Answer item(JsonParser json, boolean resent) {
+    private static Answer item(JsonParser json, Response batch) {
+        int digest = 0;
         int status = UNREADABLE;
         boolean replayed = false;
         Body body = Body.NONE;
@@ -68,11 +69,21 @@ record Answer(int status, boolean replayed, boolean resent, int digest, Body bod
             switch (name) {
                 case "status" -> status = json.getIntValue();
                 case "replayed" -> replayed = json.getBooleanValue();
-                case "body" -> body = value == JsonToken.START_OBJECT ? Body.read(json) : Body.NONE;
+                case "body" -> {
+                    int from = (int) json.currentLocation().getByteOffset();
+                    body = value == JsonToken.START_OBJECT ? Body.read(json) : Body.NONE;
+                    digest = digest(batch.body(), from, (int) json.currentLocation().getByteOffset());
+                }
                 default -> json.skipChildren();
             }
         }
-        return new Answer(status, replayed, resent, 0, body);
+        return new Answer(status, replayed, batch.attempts() > 1, digest, body);
+    }
+
+    private static int digest(byte[] bytes, int from, int to) {
+        var crc = new CRC32C();
+        crc.update(bytes, from, to - from);
+        return (int) crc.getValue();
     }
 
     private static Answer unreadable(Response response) {

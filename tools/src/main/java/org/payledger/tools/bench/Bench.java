@@ -24,7 +24,7 @@ import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
-import org.payledger.tools.processor.Notifications;
+import org.payledger.client.WebhookSigner;
 import tools.jackson.databind.JsonNode;
 
 /** One run against one cluster: {@link #openAccounts}, any number of {@link #offer}s, then the checks of the balances. */
@@ -37,7 +37,7 @@ final class Bench implements AutoCloseable {
     private final Workload workload;
     private final int openingAtOnce;
     private final LedgerClient ledger;
-    private final Notifications signer;
+    private final WebhookSigner signer;
     private final List<ProcessHandle> servers;
     private final PrintWriter progress;
     private final EventLoopGroup loops;
@@ -53,7 +53,7 @@ final class Bench implements AutoCloseable {
      * @param shared others write to the cluster too
      * @param run the name under which a team shares its merchants
      */
-    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, Notifications signer, int threads,
+    Bench(Workload workload, LoadSettings settings, LedgerClient ledger, WebhookSigner signer, int threads,
             List<ProcessHandle> servers,
             boolean shared, @Nullable String run,
             PrintWriter progress) {

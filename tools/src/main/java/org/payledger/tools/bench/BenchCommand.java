@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.cli.Output;
-import org.payledger.tools.processor.Notifications;
+import org.payledger.client.WebhookSigner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,7 +68,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Bench bench = new Bench(load.workload(),
                         target.settings().withConnections(load.connectionsPerThread(target.settings().urls().size()),
                                 load.pipeline),
-                        target.client(), new Notifications(target.webhookSecret()), load.threads(), target.servers(),
+                        target.client(), new WebhookSigner(target.webhookSecret()), load.threads(), target.servers(),
                         shared, run,
                         output.err())) {
             bench.openAccounts(generator == 0);

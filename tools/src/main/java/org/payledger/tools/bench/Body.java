@@ -1,11 +1,11 @@
 package org.payledger.tools.bench;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.payledger.client.model.Account;
+import org.payledger.client.model.Payment.Status;
 import org.payledger.client.model.Transfer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -17,6 +17,8 @@ import tools.jackson.core.JsonToken;
 final class Body {
     static final long ABSENT = Long.MIN_VALUE;
     static final Body NONE = new Body();
+    private static final List<String> STATUSES = Stream.of(Status.values())
+            .map(status -> status.name().toLowerCase(Locale.ROOT)).toList();
 
     record Entry(String account, long amount) {}
 
@@ -27,7 +29,8 @@ final class Body {
     /** A payment's merchant, or a transfer's destination. */
     String to = "";
     String currency = "";
-    String created = "";
+    /** A hash of the time, or 0. */
+    int created;
     String detail = "";
     long amount = ABSENT;
     long fee = ABSENT;
@@ -58,11 +61,11 @@ final class Body {
 
     static Body of(org.payledger.client.model.Payment payment) {
         Body body = ofId(payment.id());
-        body.status = payment.status().name().toLowerCase(Locale.ROOT);
+        body.status = STATUSES.get(payment.status().ordinal());
         body.from = payment.customer();
         body.to = payment.merchant();
         body.currency = payment.currency();
-        body.created = Long.toString(ChronoUnit.MICROS.between(Instant.EPOCH, payment.created()));
+        body.created = payment.created().hashCode() | 1;
         body.amount = payment.amount();
         body.fee = payment.fee();
         body.refunded = payment.amountRefunded();
@@ -83,7 +86,7 @@ final class Body {
                 case "customer", "from" -> body.from = json.getString();
                 case "merchant", "to" -> body.to = json.getString();
                 case "currency" -> body.currency = json.getString();
-                case "created" -> body.created = json.getString();
+                case "created" -> body.created = json.getString().hashCode() | 1;
                 case "detail" -> body.detail = json.getString();
                 case "amount" -> body.amount = json.getLongValue();
                 case "fee" -> body.fee = json.getLongValue();
@@ -120,7 +123,7 @@ final class Body {
     public String toString() {
         if (!detail.isEmpty()) return detail;
         if (balance != ABSENT) return id + " holding " + balance;
-        return String.join(" ", id, status, from, "to", to, amount + " " + currency, "fee " + fee, "created " + created,
+        return String.join(" ", id, status, from, "to", to, amount + " " + currency, "fee " + fee, "time's hash " + created,
                 "refunded " + refunded, "disputed " + disputed, entries.toString());
     }
 }

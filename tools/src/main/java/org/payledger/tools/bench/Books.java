@@ -39,6 +39,11 @@ final class Books {
                 Math.abs(change));
     }
 
+    /** A read that the compiler may not leave out. */
+    void fetch(int stripe, int account) {
+        stripes[stripe].getOpaque(account * TOTALS + DEBITS_SENT);
+    }
+
     boolean touched(int account) {
         return total(account, CREDITS_SENT) != 0 || total(account, DEBITS_SENT) != 0;
     }

@@ -15,8 +15,6 @@ import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Problem;
 import org.payledger.tools.load.Response;
-import org.payledger.tools.processor.model.Event;
-import org.payledger.tools.processor.model.Fact;
 
 /**
  * Makes one call of the Java client for each request. The client counts its resends but does not say of which call, so
@@ -44,12 +42,8 @@ record ClientSender(LedgerClient client, Executor loop, boolean minimal, boolean
     }
 
     @Override
-    public void announce(Event event, Consumer<Answer> done) {
-        Fact fact = event.fact();
-        Fact.Part part = fact.kind().part();
-        write(() -> client.report(new Notification(event.id(), fact.kind().wireName(), event.charge().payment(), null,
-                part == Fact.Part.REFUND ? fact.subject() : null, part == Fact.Part.DISPUTE ? fact.subject() : null,
-                part == Fact.Part.PAYMENT ? null : fact.amount())), 200, _ -> Body.NONE, done);
+    public void announce(Notification notification, Consumer<Answer> done) {
+        write(() -> client.report(notification), 200, _ -> Body.NONE, done);
     }
 
     @Override

@@ -6,51 +6,52 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.Bodies;
+import org.payledger.client.JsonText;
+import org.payledger.client.WebhookSigner;
+import org.payledger.client.model.Notification;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
-import org.payledger.tools.processor.Notifications;
-import org.payledger.tools.processor.model.Event;
 
 /**
  * Sends one loop's requests, singly or in batches. When a batch is full
- * or has lingered, all that waits leaves for one node: the writes, the notifications and the reads. Bodies are ASCII JSON.
+ * or has lingered, all that waits leaves for one node: the writes, the notifications and the reads.
  */
 final class HttpSender implements Sender {
     private static final long RESEND_MILLIS = 20;
-
-    private record Item<T>(T content, Consumer<Answer> done, long giveUpNanos, boolean resent) {}
-
-    private record Write(String path, @Nullable String key, String json) {}
+    private static final int FETCHED_TOGETHER = 64;
 
     private final LoadClient client;
-    private final Notifications signer;
+    private final WebhookSigner signer;
     private final int batchSize;
     private final long lingerMillis;
     private final boolean minimal;
-    private final Batcher<Write> requests;
-    private final Batcher<Event> notifications;
+    private final Batcher requests;
+    private final Batcher notifications;
     private final List<Runnable> reads = new ArrayList<>();
-    private final StringBuilder text = new StringBuilder();
+    private final JsonText text = new JsonText(1024);
     private @Nullable Future<?> departure;
     private long resends;
 
-    HttpSender(LoadClient client, Notifications signer, int batchSize, Duration linger, boolean minimal) {
+    HttpSender(LoadClient client, WebhookSigner signer, int batchSize, Duration linger, boolean minimal) {
         this.minimal = minimal;
         this.client = client;
         this.signer = signer;
         this.batchSize = batchSize;
         lingerMillis = linger.toMillis();
-        requests = new Batcher<>(items -> write(Request.post("/v1/batch", envelope(items))));
-        notifications = new Batcher<>(signer::batch);
+        requests = new Batcher("requests", body -> write(Request.post("/v1/batch", body)));
+        notifications = new Batcher("notifications", body -> signed("/v1/notifications/batch", body));
     }
 
     @Override
@@ -80,59 +81,50 @@ final class HttpSender implements Sender {
 
     @Override
     public void readPaymentByKey(String key, Consumer<Answer> done) {
-        single(Request.get("/v1/payments?key=" + URLEncoder.encode(key, ISO_8859_1)), done);
+        single(Request.get("/v1/payments?key=" + (key.startsWith("{") ? URLEncoder.encode(key, ISO_8859_1) : key)), done);
     }
 
     @Override
     public void open(NewAccount account, Consumer<Answer> done) {
-        post("/v1/accounts", null, "{\"id\":\"" + account.id() + "\",\"kind\":\""
-                + (account.kind() == NewAccount.Kind.CUSTOMER ? "customer" : "merchant") + "\",\"currency\":\""
-                + account.currency() + "\",\"opening_balance\":" + account.openingBalance() + "}", done);
+        post("/v1/accounts", null, account, done);
     }
 
     @Override
     public void pay(String key, NewPayment payment, Consumer<Answer> done) {
-        post("/v1/payments", key, "{\"customer\":\"" + payment.customer() + "\",\"merchant\":\"" + payment.merchant()
-                + "\",\"amount\":" + payment.amount() + ",\"fee\":" + payment.fee() + ",\"currency\":\""
-                + payment.currency() + "\"}", done);
+        post("/v1/payments", key, payment, done);
     }
 
     @Override
     public void transfer(String key, NewTransfer transfer, Consumer<Answer> done) {
-        post("/v1/transfers", key, "{\"from\":\"" + transfer.from() + "\",\"to\":\"" + transfer.to() + "\",\"amount\":"
-                + transfer.amount() + ",\"currency\":\"" + transfer.currency() + "\"}", done);
+        post("/v1/transfers", key, transfer, done);
     }
 
-    private void post(String path, @Nullable String key, String json, Consumer<Answer> done) {
+    private void post(String path, @Nullable String key, Object body, Consumer<Answer> done) {
         if (batchSize > 1) {
-            requests.add(new Write(path, key, json), done);
+            Bodies.item(requests.text, path, key, body);
+            requests.added(done);
         } else {
-            byte[] body = json.getBytes(ISO_8859_1);
-            single(write(key == null ? Request.post(path, body) : Request.keyed(path, key, body)), done);
+            byte[] json = Bodies.write(text.clear(), body).toBytes();
+            single(write(key == null ? Request.post(path, json) : Request.keyed(path, key, json)), done);
         }
     }
 
     @Override
-    public void announce(Event event, Consumer<Answer> done) {
-        if (batchSize > 1) notifications.add(event, done);
-        else
-            single(signer.single(event), done);
+    public void announce(Notification notification, Consumer<Answer> done) {
+        if (batchSize > 1) {
+            Bodies.write(notifications.text, notification);
+            notifications.added(done);
+        } else {
+            single(signed("/v1/notifications", Bodies.write(text.clear(), notification).toBytes()), done);
+        }
     }
 
     private Request write(Request request) {
         return minimal ? request.withHeader("Prefer", "return=minimal") : request;
     }
 
-    private byte[] envelope(List<Write> writes) {
-        text.setLength(0);
-        text.append("{\"requests\":[");
-        for (Write write : writes) {
-            text.append("{\"path\":\"").append(write.path());
-            if (write.key() != null) text.append("\",\"key\":\"").append(write.key());
-            text.append("\",\"body\":").append(write.json()).append("},");
-        }
-        text.setCharAt(text.length() - 1, ']');
-        return text.append('}').toString().getBytes(ISO_8859_1);
+    private Request signed(String path, byte[] body) {
+        return Request.signed(path, "msg_" + Long.toHexString(ThreadLocalRandom.current().nextLong()), body, signer);
     }
 
     private void single(Request request, Consumer<Answer> done) {
@@ -157,50 +149,81 @@ final class HttpSender implements Sender {
         });
     }
 
-    private final class Batcher<T> {
-        private final Function<List<T>, Request> envelope;
-        private List<Item<T>> items = new ArrayList<>();
-        private long giveUpNanos;
+    private static void fetch(List<Consumer<Answer>> callbacks, int from) {
+        for (int i = from; i < Math.min(callbacks.size(), from + FETCHED_TOGETHER); i++) {
+            if (callbacks.get(i) instanceof Fetching callback) callback.fetch();
+        }
+    }
 
-        Batcher(Function<List<T>, Request> envelope) {
-            this.envelope = envelope;
+    /** An item that has been sent before. */
+    private record Resent(Consumer<Answer> done, long giveUpNanos) implements Consumer<Answer> {
+        @Override
+        public void accept(Answer answer) {
+            done.accept(answer.asResent());
+        }
+    }
+
+    /** Each item is written once, straight into its batch's body. One that must go again is cut out of that. */
+    private final class Batcher {
+        final JsonText text = new JsonText(1024);
+        private final String opening;
+        private final Function<byte[], Request> request;
+        private final int[] ends = new int[batchSize];
+        private List<Consumer<Answer>> waiting = new ArrayList<>();
+
+        Batcher(String field, Function<byte[], Request> request) {
+            this.request = request;
+            opening = "{\"" + field + "\":[";
+            text.ascii(opening);
         }
 
-        void add(T content, Consumer<Answer> done) {
-            if (items.isEmpty()) giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
-            add(new Item<>(content, done, giveUpNanos, false));
-        }
-
-        private void add(Item<T> item) {
-            items.add(item);
-            if (items.size() == batchSize) depart();
+        /** Takes the item that has just been put in {@code text}. */
+        void added(Consumer<Answer> done) {
+            ends[waiting.size()] = text.length();
+            text.ascii(",");
+            waiting.add(done);
+            if (waiting.size() == batchSize) depart();
             else
                 linger();
         }
 
         void send() {
-            List<Item<T>> batch = items;
-            if (batch.isEmpty()) return;
-            items = new ArrayList<>(batch.size());
-            client.sendRetrying(envelope.apply(batch.stream().map(Item::content).toList()), PATIENCE,
-                    response -> answer(batch, response));
+            List<Consumer<Answer>> items = waiting;
+            if (items.isEmpty()) return;
+            waiting = new ArrayList<>(items.size());
+            int[] itemEnds = Arrays.copyOf(ends, items.size());
+            byte[] body = text.ascii("}").toBytes();
+            body[body.length - 2] = ']';
+            text.clear().ascii(opening);
+            long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
+            client.sendRetrying(request.apply(body), PATIENCE,
+                    response -> answer(items, body, itemEnds, giveUpNanos, response));
         }
 
-        private void answer(List<Item<T>> batch, Response response) {
-            resends += (long) batch.size() * (response.attempts() - 1);
-            List<Answer> results = Answer.ofBatch(response, batch.size());
-            List<Item<T>> again = new ArrayList<>();
-            for (int i = 0; i < batch.size(); i++) {
-                Item<T> item = batch.get(i);
+        private void answer(List<Consumer<Answer>> items, byte[] body, int[] itemEnds, long giveUpNanos,
+                Response response) {
+            resends += (long) items.size() * (response.attempts() - 1);
+            List<Answer> results = Answer.ofBatch(response, items.size());
+            List<Runnable> again = new ArrayList<>();
+            for (int i = 0; i < items.size(); i++) {
+                if (i % FETCHED_TOGETHER == 0) fetch(items, i);
+                Consumer<Answer> done = items.get(i);
                 Answer result = results.get(i);
-                if (Response.retryable(result.status()) && System.nanoTime() - item.giveUpNanos() < 0) {
-                    again.add(new Item<>(item.content(), item.done(), item.giveUpNanos(), true));
-                } else {
-                    item.done().accept(item.resent() ? result.asResent() : result);
+                Resent resent = !Response.retryable(result.status())
+                        ? null
+                        : done instanceof Resent earlier ? earlier : new Resent(done, giveUpNanos);
+                if (resent == null || System.nanoTime() - resent.giveUpNanos() >= 0) {
+                    done.accept(result);
+                    continue;
                 }
+                byte[] item = Arrays.copyOfRange(body, i == 0 ? opening.length() : itemEnds[i - 1] + 1, itemEnds[i]);
+                again.add(() -> {
+                    text.add(item);
+                    added(resent);
+                });
             }
             resends += again.size();
-            if (!again.isEmpty()) client.loop().schedule(() -> again.forEach(this::add), RESEND_MILLIS, MILLISECONDS);
+            if (!again.isEmpty()) client.loop().schedule(() -> again.forEach(Runnable::run), RESEND_MILLIS, MILLISECONDS);
         }
     }
 }

@@ -1,6 +1,5 @@
 package org.payledger.tools.bench;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,7 +19,7 @@ final class Population {
     private final Workload workload;
     private final String prefix = Integer.toString(PREFIXES + ThreadLocalRandom.current().nextInt(35 * PREFIXES), 36);
     private final String customerPrefix = prefix + "-c";
-    private final String[] sharedIds;
+    private final String merchantPrefix;
     private final Zipf popularity;
     private final Books customerBooks;
     private final Books sharedBooks;
@@ -35,10 +34,7 @@ final class Population {
         sharedBooks = new Books(workload.merchants() + builtInOpening.length, loops);
         popularity = new Zipf(workload.merchants());
         partial = run != null;
-        sharedIds = new String[size() - workload.customers()];
-        Arrays.setAll(sharedIds, merchant -> Objects.requireNonNullElse(run, prefix) + "-m" + merchant);
-        sharedIds[fees() - workload.customers()] = "fees:" + workload.currency();
-        sharedIds[disputes() - workload.customers()] = "disputes:" + workload.currency();
+        merchantPrefix = Objects.requireNonNullElse(run, prefix) + "-m";
     }
 
     boolean isCustomer(int account) {
@@ -74,8 +70,10 @@ final class Population {
         };
     }
 
+    /** Making an id is cheaper than fetching it from memory. */
     String id(int account) {
-        return isCustomer(account) ? customerPrefix + account : sharedIds[index(account)];
+        if (isBuiltIn(account)) return (account == fees() ? "fees:" : "disputes:") + workload.currency();
+        return (isCustomer(account) ? customerPrefix : merchantPrefix) + index(account);
     }
 
     long opening(int account) {
@@ -94,6 +92,11 @@ final class Population {
 
     void acknowledged(int loop, int account, long change) {
         books(account).acknowledged(isCustomer(account) ? 0 : loop, index(account), change);
+    }
+
+    /** Brings an account's books into the processor's cache. */
+    void fetch(int loop, int account) {
+        books(account).fetch(isCustomer(account) ? 0 : loop, index(account));
     }
 
     boolean touched(int account) {
@@ -116,14 +119,14 @@ final class Population {
 
     /** What was acknowledged for each account that is not a customer's. */
     List<Long> sharedChanges() {
-        return IntStream.range(0, sharedIds.length).mapToObj(sharedBooks::beginRead)
+        return IntStream.range(0, index(size())).mapToObj(sharedBooks::beginRead)
                 .map(total -> total.credits() - total.debits()).toList();
     }
 
     /** Books the {@link #sharedChanges} of all other generators. Call it while no loop is sending. */
     void complete(List<List<Long>> others) {
         for (List<Long> changes : others) {
-            for (int account = 0; account < sharedIds.length; account++) {
+            for (int account = 0; account < index(size()); account++) {
                 sharedBooks.sent(0, account, changes.get(account));
                 sharedBooks.acknowledged(0, account, changes.get(account));
             }

@@ -5,11 +5,16 @@ import java.util.function.Consumer;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
-import org.payledger.tools.processor.model.Event;
+import org.payledger.client.model.Notification;
 
 /** Sends one loop's requests, again and again until each has a final answer, and calls back on that loop. */
 interface Sender {
     Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** A callback that can fetch what it will need from memory. Those of one batch then wait for memory together. */
+    interface Fetching extends Consumer<Answer> {
+        void fetch();
+    }
 
     void open(NewAccount account, Consumer<Answer> done);
 
@@ -17,7 +22,7 @@ interface Sender {
 
     void transfer(String key, NewTransfer transfer, Consumer<Answer> done);
 
-    void announce(Event event, Consumer<Answer> done);
+    void announce(Notification notification, Consumer<Answer> done);
 
     void readAccount(String id, Consumer<Answer> done);
 

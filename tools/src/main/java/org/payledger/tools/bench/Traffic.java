@@ -8,8 +8,8 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
-import org.payledger.tools.processor.model.Charge;
-import org.payledger.tools.processor.model.Event;
+import org.payledger.client.model.Notification;
+import org.payledger.tools.processor.model.Fact;
 import org.payledger.tools.processor.model.Fates;
 import org.payledger.tools.processor.model.Standing.Split;
 
@@ -22,8 +22,6 @@ final class Traffic {
     private static final double LOOK_UPS = 0.2;
     private static final double TRICKLE = 0.001;
 
-    private static final double LOG_MEDIAN_AMOUNT = Math.log(2500);
-    private static final double LOG_AMOUNT_DEVIATION = 1.1;
     private static final long NOTIFICATION_DELAY_NANOS = 1_000_000_000;
     private static final int REMEMBERED = 8192;
     private static final Split NOTHING = new Split(0, 0, 0, 0);
@@ -39,8 +37,6 @@ final class Traffic {
     }
 
     private final int loop;
-    private final int firstCustomer;
-    private final int customerLimit;
     private final Workload workload;
     private final Population population;
     private final Sender sender;
@@ -48,7 +44,7 @@ final class Traffic {
     private final Mismatches mismatches;
     private final Meter meter;
     private final SplittableRandom random = new SplittableRandom(UUID.randomUUID().getLeastSignificantBits());
-    private final Fates fates = Fates.standard(random.nextLong());
+    private final Draws draws;
     /** Payments whose next fact is waiting for its time, the earliest first. */
     private final ArrayDeque<Payment> unannounced = new ArrayDeque<>();
     /** The payments that retries and look-ups pick from. A new one takes a random place, so their ages vary. */
@@ -67,14 +63,13 @@ final class Traffic {
         this.balances = balances;
         this.mismatches = mismatches;
         this.meter = meter;
-        firstCustomer = (int) ((long) workload.customers() * loop / loops);
-        customerLimit = (int) (workload.customers() * (loop + 1L) / loops);
+        draws = new Draws(loop, loops, workload.customers(), population, random);
         payable = new long[workload.merchants()];
     }
 
     /** Sends a new payment, and what the mix puts beside it. */
     void arrive(Kind kind, long dueNanos) {
-        pay(kind, kind == Kind.FLASH_PAYMENT ? population.flashMerchant() : population.drawMerchant(random), dueNanos);
+        pay(kind, dueNanos);
         if (workload.paymentsAlone()) return;
         if (chance(CUSTOMER_READS)) read(Kind.CUSTOMER_READ, drawPayer(), dueNanos);
         if (chance(MERCHANT_READS)) {
@@ -85,7 +80,7 @@ final class Traffic {
         if (chance(LOOK_UPS)) withRemembered(payment -> lookUp(payment, dueNanos));
         if (chance(RETRIES)) withRemembered(payment -> retry(payment, dueNanos));
         if (chance(TRICKLE)) read(Kind.FEE_READ, population.fees(), dueNanos);
-        if (chance(TRICKLE)) transfer(Kind.TOP_UP, drawCustomer(), 10 * drawAmount(), dueNanos);
+        if (chance(TRICKLE)) transfer(Kind.TOP_UP, draws.customer(), 10 * draws.amount(), dueNanos);
         if (chance(TRICKLE)) payOut(population.drawMerchant(random), dueNanos);
     }
 
@@ -97,35 +92,50 @@ final class Traffic {
         return !unannounced.isEmpty();
     }
 
-    private void pay(Kind kind, int merchant, long dueNanos) {
-        int customer = drawCustomer();
-        long amount = drawAmount();
-        String customerId = population.id(customer);
-        String merchantId = population.id(merchant);
-        Payment payment = new Payment(newKey(customerId), customer, merchant, amount,
-                Math.min(amount, 30 + amount * 29 / 1000));
-        Split split = payment.split(0);
-        book(payment, NOTHING, split, false);
+    private void pay(Kind kind, long dueNanos) {
+        Payment payment = draws.payment(kind == Kind.FLASH_PAYMENT);
+        book(payment, NOTHING, payment.split(0), false);
         meter.sent(kind);
-        sender.pay(payment.key, request(payment, customerId, merchantId), answer -> {
-            payment.id = answer.body().id;
-            payment.bytesDigest = answer.digest();
-            if (isFirstSuccess(answer)
-                    && isMade(payment, answer.body(), customerId, merchantId)) {
-                book(payment, NOTHING, split, true);
-                if (!workload.paymentsAlone()) follow(payment);
-            } else {
-                mismatches.add("expected a new " + payment, answer);
+        send(payment, new Sender.Fetching() {
+            @Override
+            public void fetch() {
+                population.fetch(loop, payment.customer);
+                population.fetch(loop, payment.merchant);
             }
-            meter.answered(kind, dueNanos);
+
+            @Override
+            public void accept(Answer answer) {
+                paid(payment, answer);
+                meter.answered(kind, dueNanos);
+            }
         });
     }
 
+    private void send(Payment payment, Consumer<Answer> done) {
+        String customerId = population.id(payment.customer);
+        sender.pay(key(payment.keyHigh, payment.keyLow, customerId), new NewPayment(customerId,
+                population.id(payment.merchant), payment.amount, payment.fee, workload.currency()), done);
+    }
+
+    private void paid(Payment payment, Answer answer) {
+        payment.id = answer.body().id;
+        payment.bytesDigest = answer.digest();
+        if (isFirstSuccess(answer) && isMade(payment, answer.body())) {
+            book(payment, NOTHING, payment.split(0), true);
+            if (!workload.paymentsAlone()) follow(payment);
+        } else {
+            mismatches.add("expected a new " + payment, answer);
+        }
+    }
+
     /** A minimal answer has only the id. The look-ups and the balances then show what was made. */
-    private boolean isMade(Payment payment, Body body, String customerId, String merchantId) {
-        return workload.minimal()
-                ? !body.id.isEmpty() && body.id.equals(payment.id)
-                : payment.matches(body, 0, customerId, merchantId, workload.currency());
+    private boolean isMade(Payment payment, Body body) {
+        return workload.minimal() ? !body.id.isEmpty() && body.id.equals(payment.id) : matches(payment, body, 0);
+    }
+
+    private boolean matches(Payment payment, Body body, int facts) {
+        return payment.matches(body, facts, population.id(payment.customer), population.id(payment.merchant),
+                workload.currency());
     }
 
     private boolean isFirstSuccess(Answer answer) {
@@ -133,22 +143,20 @@ final class Traffic {
         return answer.status() == 201;
     }
 
-    private NewPayment request(Payment payment, String customerId, String merchantId) {
-        return new NewPayment(customerId, merchantId, payment.amount, payment.fee, workload.currency());
-    }
-
     private void follow(Payment payment) {
         if (remembered.size() < REMEMBERED) remembered.add(payment);
         else
             remembered.set(random.nextInt(REMEMBERED), payment);
-        payment.fate = fates.of(charge(payment));
         awaitNextFact(payment);
         while (!awaitingFirst.isEmpty())
             awaitingFirst.remove().accept(payment);
     }
 
-    private Charge charge(Payment payment) {
-        return new Charge(payment.key, payment.id, payment.amount, workload.currency());
+    private Notification notification(Payment payment, Fact fact) {
+        Fact.Part part = fact.kind().part();
+        return new Notification("evt_" + Long.toHexString(random.nextLong()), fact.kind().wireName(), payment.id, null,
+                part == Fact.Part.REFUND ? fact.subject() : null, part == Fact.Part.DISPUTE ? fact.subject() : null,
+                part == Fact.Part.PAYMENT ? null : fact.amount());
     }
 
     private void awaitNextFact(Payment payment) {
@@ -161,13 +169,14 @@ final class Traffic {
         Split before = payment.split(fact);
         Split after = payment.split(fact + 1);
         book(payment, before, after, false);
-        Event event = new Event("evt_" + Long.toHexString(random.nextLong()), charge(payment), payment.fate.get(fact));
+        List<Fact> fate = payment.fate();
+        int facts = fate.size();
         meter.sent(Kind.NOTIFICATION);
-        sender.announce(event, answer -> {
+        sender.announce(notification(payment, fate.get(fact)), answer -> {
             long dueNanos = payment.nextFactDueNanos;
             if (answer.status() == 200) {
                 book(payment, before, after, true);
-                if (++payment.factsAcknowledged < payment.fate.size()) awaitNextFact(payment);
+                if (++payment.factsAcknowledged < facts) awaitNextFact(payment);
                 else
                     payable[payment.merchant - workload.customers()] += after.merchant();
             } else {
@@ -192,12 +201,10 @@ final class Traffic {
     }
 
     private void retry(Payment payment, long dueNanos) {
-        String customerId = population.id(payment.customer);
-        String merchantId = population.id(payment.merchant);
         meter.sent(Kind.RETRY);
-        sender.pay(payment.key, request(payment, customerId, merchantId), answer -> {
+        send(payment, answer -> {
             if (answer.status() != 201 || !answer.replayed() || answer.digest() != payment.bytesDigest
-                    || !isMade(payment, answer.body(), customerId, merchantId)) {
+                    || !isMade(payment, answer.body())) {
                 mismatches.add("expected an exact replay of " + payment, answer);
             }
             meter.answered(Kind.RETRY, dueNanos);
@@ -214,9 +221,7 @@ final class Traffic {
         Consumer<Answer> check = answer -> {
             boolean matched = false;
             for (int facts = leastFacts; facts <= payment.factsSent && !matched; facts++) {
-                matched = payment.matches(answer.body(), facts, population.id(payment.customer),
-                        population.id(payment.merchant),
-                        workload.currency());
+                matched = matches(payment, answer.body(), facts);
             }
             if (answer.status() != 200 || !matched) {
                 mismatches.add("expected " + payment + " with at least " + leastFacts + " of those facts", answer);
@@ -225,7 +230,7 @@ final class Traffic {
         };
         if (random.nextBoolean()) sender.readPayment(payment.id, check);
         else
-            sender.readPaymentByKey(payment.key, check);
+            sender.readPaymentByKey(key(payment.keyHigh, payment.keyLow, population.id(payment.customer)), check);
     }
 
     private void read(Kind kind, int account, long dueNanos) {
@@ -246,7 +251,7 @@ final class Traffic {
         var transfer = new NewTransfer(from, to, Math.abs(change), workload.currency());
         book(account, change, false);
         meter.sent(kind);
-        sender.transfer(newKey(population.id(account)), transfer, answer -> {
+        sender.transfer(key(draws.keyHigh(), draws.keyLow(), population.id(account)), transfer, answer -> {
             Body body = answer.body();
             if (isFirstSuccess(answer) && !body.id.isEmpty() && (workload.minimal()
                     || (from.equals(body.from) && to.equals(body.to) && body.amount == Math.abs(change)))) {
@@ -258,9 +263,8 @@ final class Traffic {
         });
     }
 
-    private String newKey(String payer) {
-        String uuid = new UUID((random.nextLong() & ~0xf000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE)
-                .toString();
+    private String key(long high, long low, String payer) {
+        String uuid = new UUID(high, low).toString();
         return workload.tagged() ? "{" + payer + "}" + uuid : uuid;
     }
 
@@ -268,23 +272,14 @@ final class Traffic {
         return random.nextDouble() < probability;
     }
 
-    private int drawCustomer() {
-        return random.nextInt(firstCustomer, customerLimit);
-    }
-
     /** Half of the reads are by someone who has just paid, as those are the ones that a stale answer would fail. */
     private int drawPayer() {
-        return random.nextBoolean() && !unannounced.isEmpty() ? unannounced.getLast().customer : drawCustomer();
+        return random.nextBoolean() && !unannounced.isEmpty() ? unannounced.getLast().customer : draws.customer();
     }
 
     private void withRemembered(Consumer<Payment> request) {
         if (remembered.isEmpty()) awaitingFirst.add(request);
         else
             request.accept(remembered.get(random.nextInt(remembered.size())));
-    }
-
-    private long drawAmount() {
-        return Math.clamp((long) Math.exp(random.nextGaussian(LOG_MEDIAN_AMOUNT, LOG_AMOUNT_DEVIATION)), 1,
-                10_000_000L);
     }
 }

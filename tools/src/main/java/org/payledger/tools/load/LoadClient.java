@@ -2,13 +2,11 @@ package org.payledger.tools.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +23,8 @@ public final class LoadClient implements AutoCloseable {
     private static final long SWEEP_MILLIS = 25;
     private static final long BACKOFF_STEP_MILLIS = 10;
     private static final long MAX_BACKOFF_MILLIS = 100;
+    /** A request waits half of this to leave, on average, and its answer as long to be seen. */
+    private static final Duration LONGEST_GATHERING = Duration.ofNanos(500_000);
 
     private final EventLoop loop;
     private final List<NodePool> nodes;
@@ -36,16 +36,17 @@ public final class LoadClient implements AutoCloseable {
     /** Returns daemon threads on which clients can run. The caller shuts them down. */
     public static EventLoopGroup newLoops(int threads) {
         return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory("load", true),
-                Gathering.loops(() -> Duration.ofMillis(1)));
+                Gathering.loops(() -> LONGEST_GATHERING));
     }
 
     public LoadClient(EventLoop loop, LoadSettings settings) {
-        this(loop, settings, NioSocketChannel::new);
+        this(loop, settings, SocketChannel::open);
     }
 
-    LoadClient(EventLoop loop, LoadSettings settings, ChannelFactory<Channel> sockets) {
+    LoadClient(EventLoop loop, LoadSettings settings, NodePool.Sockets sockets) {
+        var common = NodePool.Shared.of(sockets, settings);
         this.loop = loop;
-        List<NodePool> pools = settings.urls().stream().map(url -> new NodePool(loop, url, settings, sockets)).toList();
+        List<NodePool> pools = settings.urls().stream().map(url -> new NodePool(loop, url, settings, common)).toList();
         nodes = pools;
         sweeper = loop.scheduleWithFixedDelay(() -> pools.forEach(NodePool::expire), SWEEP_MILLIS, SWEEP_MILLIS,
                 MILLISECONDS);
@@ -67,8 +68,8 @@ public final class LoadClient implements AutoCloseable {
 
     /** Sends to one node after another until an answer is not retryable, or {@code patience} has run out. */
     public void sendRetrying(Request request, Duration patience, Consumer<Response> done) {
-        long giveUpNanos = System.nanoTime() + patience.toNanos();
-        onLoop(() -> attempt(request, 1, giveUpNanos, done));
+        long nowNanos = System.nanoTime();
+        onLoop(() -> attempt(request, 1, nowNanos, nowNanos + patience.toNanos(), done));
     }
 
     /** Gives the first attempts of all that {@code sends} sends to the same node. Call it on the loop. */
@@ -88,13 +89,13 @@ public final class LoadClient implements AutoCloseable {
         return answer;
     }
 
-    private void attempt(Request request, int number, long giveUpNanos, Consumer<Response> done) {
-        pick().submit(new Attempt(request, number, System.nanoTime(), response -> {
+    private void attempt(Request request, int number, long startNanos, long giveUpNanos, Consumer<Response> done) {
+        pick().submit(new Attempt(request, number, startNanos, response -> {
             if (!response.retryable() || closed || System.nanoTime() - giveUpNanos > 0) {
                 done.accept(response);
             } else {
                 long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * number);
-                loop.schedule(() -> attempt(request, number + 1, giveUpNanos, done), backoffMillis, MILLISECONDS);
+                loop.schedule(() -> attempt(request, number + 1, System.nanoTime(), giveUpNanos, done), backoffMillis, MILLISECONDS);
             }
         }));
     }

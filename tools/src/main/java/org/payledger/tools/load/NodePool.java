@@ -2,20 +2,17 @@ package org.payledger.tools.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -23,16 +20,35 @@ import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.JsonText;
 
 /** The connections from one event loop to one node, and the requests that wait for them. */
 final class NodePool {
     private static final long AVOID_NANOS = 250_000_000;
     /** More at once would overflow the server's queue of connections to accept. */
     private static final int MAX_CONNECTING = 16;
+    private static final int SEARCHES_IN_TIMEOUT = 20;
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    /** Makes a socket. */
+    interface Sockets {
+        SocketChannel open() throws IOException;
+    }
+
+    /** What all the sockets of a loop share. */
+    record Shared(Sockets sockets, ByteBuffer input, JsonText output, @Nullable SslContext tls) {
+        static Shared of(Sockets sockets, LoadSettings settings) {
+            boolean secure = settings.urls().stream().anyMatch(url -> "https".equals(url.getScheme()));
+            return new Shared(sockets, ByteBuffer.allocate(BUFFER_BYTES), new JsonText(BUFFER_BYTES),
+                    secure ? NodePool.tls(settings.trusted()) : null);
+        }
+    }
 
     private final EventLoop loop;
     private final LoadSettings settings;
-    private final Bootstrap bootstrap;
+    private final Shared shared;
+    private final URI url;
+    private final Runnable drain = this::drain;
     /** A space, and the path of the URL, by which a gateway may pick the cluster. */
     private final byte[] beforePath;
     private final byte[] commonHeaders;
@@ -46,28 +62,16 @@ final class NodePool {
     private boolean closed;
     private boolean up = true;
     private long failedNanos;
+    private long searchedNanos = System.nanoTime();
 
-    NodePool(EventLoop loop, URI url, LoadSettings settings, ChannelFactory<Channel> sockets) {
+    NodePool(EventLoop loop, URI url, LoadSettings settings, Shared shared) {
+        this.url = url;
+        this.shared = shared;
         this.loop = loop;
         this.settings = settings;
         String bearer = settings.apiKey() == null ? "" : "Authorization: Bearer " + settings.apiKey() + "\r\n";
         beforePath = (" " + url.getRawPath().replaceFirst("/+$", "")).getBytes(US_ASCII);
         commonHeaders = (" HTTP/1.1\r\nHost: " + url.getRawAuthority() + "\r\n" + bearer).getBytes(US_ASCII);
-        SslContext tls = "https".equals(url.getScheme()) ? tls(settings.trusted()) : null;
-        int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
-        HttpDecoderConfig decoding = new HttpDecoderConfig().setMaxChunkSize(1 << 20)
-                .setHeadersFactory(DefaultHttpHeadersFactory.headersFactory().withValidation(false));
-        bootstrap = new Bootstrap().group(loop).channelFactory(sockets).remoteAddress(url.getHost(), port)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) settings.timeout().toMillis())
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
-                        }
-                        channel.pipeline().addLast(new HttpResponseDecoder(decoding));
-                    }
-                });
     }
 
     private static SslContext tls(@Nullable Path trusted) {
@@ -96,7 +100,7 @@ final class NodePool {
     private void scheduleDrain() {
         if (!drainScheduled && !waiting.isEmpty()) {
             drainScheduled = true;
-            loop.execute(this::drain);
+            loop.execute(drain);
         }
     }
 
@@ -106,6 +110,7 @@ final class NodePool {
             failWaiting("the client is closed");
             return;
         }
+        long nowNanos = System.nanoTime();
         while (!waiting.isEmpty() && !ready.isEmpty()) {
             Connection connection = ready.removeLast();
             int count = Math.min(waiting.size(), settings.pipeline() - connection.inFlight());
@@ -113,31 +118,48 @@ final class NodePool {
             if (connection.inFlight() + count < settings.pipeline()) {
                 ready.addFirst(connection);
             }
-            connection.write(waiting, count, beforePath, commonHeaders);
+            connection.write(waiting, count, shared.output(), nowNanos);
         }
         int wanted = Math.min(Math.ceilDiv(waiting.size(), settings.pipeline()), MAX_CONNECTING);
-        for (int more = Math.min(wanted, settings.connections() - open.size()) - connecting; more > 0; more--) {
-            connecting++;
-            ChannelFuture connect = bootstrap.connect();
-            // When no socket can be made, as at the limit of open files, Netty calls back on another thread.
-            connect.addListener(_ -> loop.execute(() -> connected(connect)));
+        for (int more = Math.min(wanted - connecting, settings.connections() - open.size()); more > 0
+                && !waiting.isEmpty(); more--) {
+            connect();
         }
     }
 
-    private void connected(ChannelFuture connect) {
-        connecting--;
-        if (closed) {
-            if (connect.isSuccess()) connect.channel().close();
-        } else if (connect.channel().isActive()) {
-            Connection connection = new Connection(connect.channel(), this);
-            connect.channel().pipeline().addLast(connection);
-            open.add(connection);
-            ready.addLast(connection);
-            scheduleDrain();
-        } else {
-            avoid();
-            failWaiting(connect.isSuccess() ? "the connection closed" : connect.cause().toString());
+    void encode(Request request, JsonText out) {
+        out.ascii(request.method()).add(beforePath).ascii(request.path()).add(commonHeaders).ascii(request.headers());
+        if (!request.method().equals("GET")) {
+            out.ascii("Content-Type: application/json\r\nContent-Length: ").number(request.body().length).ascii("\r\n");
         }
+        out.ascii("\r\n").add(request.body());
+    }
+
+    private void connect() {
+        SslContext tls = "https".equals(url.getScheme()) ? shared.tls() : null;
+        int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
+        Connection connection;
+        try {
+            connection = new Connection(shared.sockets().open(), shared.input(),
+                    tls == null ? null : tls.newHandler(ByteBufAllocator.DEFAULT, url.getHost(), port), this);
+        } catch (IOException e) {
+            cannotConnect(e.toString());
+            return;
+        }
+        connecting++;
+        open.add(connection);
+        connection.connect((IoEventLoop) loop, new InetSocketAddress(url.getHost(), port));
+    }
+
+    void connected(Connection connection) {
+        connecting--;
+        ready.addLast(connection);
+        scheduleDrain();
+    }
+
+    private void cannotConnect(String reason) {
+        avoid();
+        failWaiting(reason);
     }
 
     void answered(Connection connection, boolean reusable) {
@@ -148,8 +170,12 @@ final class NodePool {
         }
     }
 
-    void lost(Connection connection) {
+    void lost(Connection connection, String reason) {
         open.remove(connection);
+        if (connection.isConnecting()) {
+            connecting--;
+            cannotConnect(reason);
+        }
         ready.remove(connection);
         if (connection.inFlight() > 0) {
             inFlight -= connection.inFlight();
@@ -164,7 +190,7 @@ final class NodePool {
     }
 
     private void failWaiting(String reason) {
-        for (int left = waiting.size(); left > 0; left--) {
+        for (int left = waiting.size(); left > 0 && !waiting.isEmpty(); left--) {
             waiting.remove().fail(reason);
         }
     }
@@ -177,13 +203,16 @@ final class NodePool {
         while (!waiting.isEmpty() && waiting.element().startNanos() - oldestNanos < 0) {
             waiting.remove().fail("timed out waiting for a connection");
         }
+        // There may be thousands to look through.
+        if (nowNanos - searchedNanos < settings.timeout().toNanos() / SEARCHES_IN_TIMEOUT) return;
+        searchedNanos = nowNanos;
         open.stream().filter(connection -> connection.waitsSince(oldestNanos)).toList()
-                .forEach(connection -> connection.abandon("timed out"));
+                .forEach(connection -> connection.broken("timed out"));
     }
 
     void close() {
         closed = true;
-        List.copyOf(open).forEach(connection -> connection.abandon("the client is closed"));
+        List.copyOf(open).forEach(connection -> connection.broken("the client is closed"));
         failWaiting("the client is closed");
     }
 }

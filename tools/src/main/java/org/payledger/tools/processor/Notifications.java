@@ -1,9 +1,7 @@
 package org.payledger.tools.processor;
 
 import java.io.ByteArrayOutputStream;
-import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.payledger.client.Json;
 import org.payledger.client.WebhookSigner;
@@ -37,11 +35,6 @@ public final class Notifications {
         try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
             content.accept(json);
         }
-        Request request = Request.post(path, bytes.toByteArray());
-        for (Map.Entry<String, String> header : signer.headers(id, Instant.now().getEpochSecond(), request.body())
-                .entrySet()) {
-            request = request.withHeader(header.getKey(), header.getValue());
-        }
-        return request;
+        return Request.signed(path, id, bytes.toByteArray(), signer);
     }
 }

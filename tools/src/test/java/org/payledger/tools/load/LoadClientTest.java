@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -114,7 +113,7 @@ class LoadClientTest {
     void failsOnItsLoopWhenNoSocketCanBeMade() {
         LoadSettings settings = LoadSettings.of(List.of(url(echo.getAddress().getPort())), null);
         try (LoadClient client = new LoadClient(loops.next(), settings, () -> {
-            throw new ChannelException("Too many open files");
+            throw new IOException("Too many open files");
         })) {
             var answer = new CompletableFuture<String>();
             client.send(Request.get("/"), response -> answer.complete(client.loop().inEventLoop() + " " + response));

@@ -34,14 +34,19 @@ public record Fates(long seed, double failed, double refunded, double disputed, 
 
     /** All that will happen to the charge, in the order in which it happens. Never empty. */
     public List<Fact> of(Charge charge) {
-        var random = new SplittableRandom(hash(charge.reference()));
+        return of(hash(charge.reference()), charge.amount());
+    }
+
+    /** The same for a charge of this amount, with a random number in place of its name. */
+    public List<Fact> of(long chance, long charged) {
+        var random = new SplittableRandom(chance);
         var facts = new ArrayList<Fact>(2);
         if (random.nextDouble() < failed) {
-            facts.add(new Fact(Kind.PAYMENT_FAILED, "", charge.amount()));
+            facts.add(new Fact(Kind.PAYMENT_FAILED, "", charged));
             if (random.nextDouble() >= twist) return facts;
         }
-        facts.add(new Fact(Kind.PAYMENT_SUCCEEDED, "", charge.amount()));
-        long unrefunded = charge.amount();
+        facts.add(new Fact(Kind.PAYMENT_SUCCEEDED, "", charged));
+        long unrefunded = charged;
         for (int n = 0; n < MAX_PER_PART && unrefunded > 0 && random.nextDouble() < (n == 0 ? refunded : twist); n++) {
             String id = id("re_", random);
             long amount = random.nextInt(3) == 0 ? unrefunded : random.nextLong(unrefunded) + 1;
@@ -52,7 +57,7 @@ public record Fates(long seed, double failed, double refunded, double disputed, 
         }
         for (int n = 0; n < MAX_PER_PART && random.nextDouble() < (n == 0 ? disputed : twist / 2); n++) {
             // A cardholder may dispute the whole charge even after a refund.
-            dispute(id("dp_", random), random.nextBoolean() ? charge.amount() : random.nextLong(charge.amount()) + 1,
+            dispute(id("dp_", random), random.nextBoolean() ? charged : random.nextLong(charged) + 1,
                     random, facts);
         }
         return facts;
