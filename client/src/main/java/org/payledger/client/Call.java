@@ -16,7 +16,8 @@ final class Call<T> {
     private static final long FIRST_BACKOFF_MILLIS = 20;
     private static final long LONGEST_BACKOFF_MILLIS = 1_000;
     @SuppressWarnings("rawtypes")
-    private static final AtomicIntegerFieldUpdater<Call> ENDED = AtomicIntegerFieldUpdater.newUpdater(Call.class, "ended");
+    private static final AtomicIntegerFieldUpdater<Call> ENDED = AtomicIntegerFieldUpdater.newUpdater(Call.class,
+            "ended");
 
     final long deadlineNanos;
     private final Transport transport;

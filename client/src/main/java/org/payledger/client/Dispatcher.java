@@ -1,6 +1,5 @@
 package org.payledger.client;
 
-
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -47,7 +46,7 @@ final class Dispatcher {
         streams = new Streams(transport, transport.nodes().urls(), authorization);
         writes = new Batcher(transport, "/v1/batch", "requests", body -> Map.of("Authorization", authorization),
                 connections, maxPending);
-        notifications = new Batcher(transport, "/v1/notifications/batch", "notifications", 
+        notifications = new Batcher(transport, "/v1/notifications/batch", "notifications",
                 body -> Objects.requireNonNull(signer).headers(newMessageId(), epochSeconds(), body),
                 connections, maxPending);
         streams.whenOpen(writes::handOver);

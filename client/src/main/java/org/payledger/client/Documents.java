@@ -66,7 +66,8 @@ final class Documents {
                 default -> json.skipChildren();
             }
         }
-        return new Payment(got(json, id), got(json, status), got(json, customer), got(json, merchant), got(json, amount),
+        return new Payment(got(json, id), got(json, status), got(json, customer), got(json, merchant),
+                got(json, amount),
                 got(json, fee), got(json, currency), metadata, got(json, created), got(json, refunded),
                 got(json, disputed), refunds, disputes, entries);
     }
@@ -90,8 +91,8 @@ final class Documents {
                 default -> json.skipChildren();
             }
         }
-        return new Account(got(json, id), got(json, kind), got(json, currency), got(json, balance), got(json, available),
-                got(json, held), got(json, owed), got(json, creditLimit), got(json, subAccounts));
+        return new Account(got(json, id), got(json, kind), got(json, currency), got(json, balance), available,
+                held, owed, got(json, creditLimit), got(json, subAccounts));
     }
 
     /** Reads the API's own form by position, since the JDK's parser takes longer than all the rest of a payment. */

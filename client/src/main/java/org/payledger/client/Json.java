@@ -14,10 +14,10 @@ import org.payledger.client.model.Payment;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
-import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -46,8 +46,8 @@ public final class Json {
                         map -> map.setNullHandling(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
                 .addModule(new SimpleModule().addSerializer(Instant.class, new TimeWriter())
                         .addDeserializer(Instant.class, new TokenReader<>(Documents::time))
-.addDeserializer(Payment.class, new TokenReader<>(Documents::payment))
-.addDeserializer(Account.class, new TokenReader<>(Documents::account)))
+                        .addDeserializer(Payment.class, new TokenReader<>(Documents::payment))
+                        .addDeserializer(Account.class, new TokenReader<>(Documents::account)))
                 .build();
     }
 

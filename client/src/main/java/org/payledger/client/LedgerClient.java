@@ -216,12 +216,14 @@ public final class LedgerClient {
     }
 
     public Optional<Transfer> findTransfer(String id) {
-        return await(ask(Query.of("/v1/transfers/%s", id), () -> Targets.id(id), "transaction_not_found", Shape.TRANSFER));
+        return await(
+                ask(Query.of("/v1/transfers/%s", id), () -> Targets.id(id), "transaction_not_found", Shape.TRANSFER));
     }
 
     public Optional<Transaction> transaction(String id) {
         return await(
-                ask(Query.of("/v1/transactions/%s", id), () -> Targets.id(id), "transaction_not_found", Shape.TRANSACTION));
+                ask(Query.of("/v1/transactions/%s", id), () -> Targets.id(id), "transaction_not_found",
+                        Shape.TRANSACTION));
     }
 
     public Optional<Hold> hold(String id) {
@@ -343,7 +345,8 @@ public final class LedgerClient {
     }
 
     private Question<Payment> askPaymentByKey(String key) {
-        return ask(Query.of("/v1/payments").with("key", key), () -> Targets.key(key), "payment_not_found", Shape.PAYMENT);
+        return ask(Query.of("/v1/payments").with("key", key), () -> Targets.key(key), "payment_not_found",
+                Shape.PAYMENT);
     }
 
     private <T> Question<T> ask(Query query, IntSupplier target, String notFound, Shape<T> shape) {

@@ -26,7 +26,8 @@ record Query(String text) {
 
     private static String escape(String value) {
         for (int i = 0; i < value.length(); i++) {
-            if (!isPlain(value.charAt(i))) return URLEncoder.encode(value, UTF_8).replace("+", "%20").replace("%3A", ":");
+            if (!isPlain(value.charAt(i)))
+                return URLEncoder.encode(value, UTF_8).replace("+", "%20").replace("%3A", ":");
         }
         return value;
     }

@@ -33,7 +33,8 @@ final class Shape<T> {
 
     private static <T> Shape<T> having(Class<T> type, Function<T, @Nullable Object> field) {
         return new Shape<T>(json -> {
-            T value = Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readValue(json);
+            T value = Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(json);
             return value == null || field.apply(value) == null ? null : value;
         });
     }

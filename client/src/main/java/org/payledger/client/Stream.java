@@ -209,7 +209,8 @@ final class Stream {
             } else {
                 writerIsIdle = true;
                 if (!attempts.hasUnwritten() && !isClosed()) {
-                    LockSupport.parkNanos(load() >= BUSY_LOAD || absence.get() != null ? LONGEST_CALLBACKS_NANOS : Long.MAX_VALUE);
+                    LockSupport.parkNanos(
+                            load() >= BUSY_LOAD || absence.get() != null ? LONGEST_CALLBACKS_NANOS : Long.MAX_VALUE);
                 }
                 writerIsIdle = false;
             }

@@ -143,7 +143,9 @@ class StreamsTest {
     void callbacksThatBlockOnABusyStreamDelayNoLaterAnswers() throws InterruptedException {
         openStreams();
         var attached = new CompletableFuture<Boolean>();
-        nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") || !attached.join() ? null : applied(key(line)));
+        nodes.forEach(node -> node.script = line -> key(line).startsWith("stalled") || !attached.join()
+                ? null
+                : applied(key(line)));
         var stalled = IntStream.range(0, 600).mapToObj(i -> client.transfer("stalled" + i, TRANSFER)).toList();
         var blocked = new CountDownLatch(1);
         var released = new CompletableFuture<Boolean>();

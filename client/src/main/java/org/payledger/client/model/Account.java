@@ -1,12 +1,13 @@
 package org.payledger.client.model;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An account and its balance.
+ * An account and its balance. One that is read as of a past time has no {@code available}, {@code held} or {@code owed}.
  *
  * @param available what it can spend: {@code balance + creditLimit - held - owed}
  * @param subAccounts the number of shards that hold its entries
  */
-public record Account(String id, String kind, String currency, BigInteger balance, BigInteger available,
-        BigInteger held, BigInteger owed, long creditLimit, int subAccounts) {}
+public record Account(String id, String kind, String currency, BigInteger balance, @Nullable BigInteger available,
+        @Nullable BigInteger held, @Nullable BigInteger owed, long creditLimit, int subAccounts) {}

@@ -17,6 +17,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
+import org.payledger.client.WebhookSigner;
 import org.payledger.client.model.NewAccount;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Progress;
@@ -24,7 +25,6 @@ import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.LoadSettings;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
-import org.payledger.client.WebhookSigner;
 import tools.jackson.databind.JsonNode;
 
 /** One run against one cluster: {@link #openAccounts}, any number of {@link #offer}s, then the checks of the balances. */

@@ -123,7 +123,8 @@ final class Body {
     public String toString() {
         if (!detail.isEmpty()) return detail;
         if (balance != ABSENT) return id + " holding " + balance;
-        return String.join(" ", id, status, from, "to", to, amount + " " + currency, "fee " + fee, "time's hash " + created,
+        return String.join(" ", id, status, from, "to", to, amount + " " + currency, "fee " + fee,
+                "time's hash " + created,
                 "refunded " + refunded, "disputed " + disputed, entries.toString());
     }
 }

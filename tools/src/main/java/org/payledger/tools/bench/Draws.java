@@ -32,7 +32,8 @@ final class Draws {
         if (next == AHEAD) drawAhead();
         int drawn = next++;
         long amount = amount();
-        return new Payment(keyHigh(), keyLow(), customers[drawn], flashSale ? population.flashMerchant() : merchants[drawn],
+        return new Payment(keyHigh(), keyLow(), customers[drawn],
+                flashSale ? population.flashMerchant() : merchants[drawn],
                 amount, Math.min(amount, 30 + amount * 29 / 1000));
     }
 
@@ -41,7 +42,8 @@ final class Draws {
     }
 
     long amount() {
-        return Math.clamp((long) Math.exp(random.nextGaussian(LOG_MEDIAN_AMOUNT, LOG_AMOUNT_DEVIATION)), 1, 10_000_000L);
+        return Math.clamp((long) Math.exp(random.nextGaussian(LOG_MEDIAN_AMOUNT, LOG_AMOUNT_DEVIATION)), 1,
+                10_000_000L);
     }
 
     /** With {@link #keyLow}, a random UUID. */

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.client.Bodies;
 import org.payledger.client.JsonText;
 import org.payledger.client.WebhookSigner;
-import org.payledger.client.model.Notification;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
+import org.payledger.client.model.Notification;
 import org.payledger.tools.load.LoadClient;
 import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
@@ -81,7 +81,8 @@ final class HttpSender implements Sender {
 
     @Override
     public void readPaymentByKey(String key, Consumer<Answer> done) {
-        single(Request.get("/v1/payments?key=" + (key.startsWith("{") ? URLEncoder.encode(key, ISO_8859_1) : key)), done);
+        single(Request.get("/v1/payments?key=" + (key.startsWith("{") ? URLEncoder.encode(key, ISO_8859_1) : key)),
+                done);
     }
 
     @Override
@@ -223,7 +224,8 @@ final class HttpSender implements Sender {
                 });
             }
             resends += again.size();
-            if (!again.isEmpty()) client.loop().schedule(() -> again.forEach(Runnable::run), RESEND_MILLIS, MILLISECONDS);
+            if (!again.isEmpty())
+                client.loop().schedule(() -> again.forEach(Runnable::run), RESEND_MILLIS, MILLISECONDS);
         }
     }
 }

@@ -84,7 +84,8 @@ final class Payment {
 
     @Override
     public String toString() {
-        return "payment " + id + " (key " + new UUID(keyHigh, keyLow) + ", amount " + amount + ", fee " + fee + ", facts "
+        return "payment " + id + " (key " + new UUID(keyHigh, keyLow) + ", amount " + amount + ", fee " + fee
+                + ", facts "
                 + fate().subList(0, factsSent) + ")";
     }
 }

@@ -95,7 +95,8 @@ public final class LoadClient implements AutoCloseable {
                 done.accept(response);
             } else {
                 long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * number);
-                loop.schedule(() -> attempt(request, number + 1, System.nanoTime(), giveUpNanos, done), backoffMillis, MILLISECONDS);
+                loop.schedule(() -> attempt(request, number + 1, System.nanoTime(), giveUpNanos, done), backoffMillis,
+                        MILLISECONDS);
             }
         }));
     }

@@ -131,7 +131,8 @@ final class ResponseReader {
         long value = -1;
         for (; at < to && Character.digit(bytes[at], radix) >= 0 && value <= MOST_BODY_BYTES; at++)
             value = radix * Math.max(0, value) + Character.digit(bytes[at], radix);
-        if (value < 0 || value > MOST_BODY_BYTES) throw new ProtocolException("the answer has no usable status or length");
+        if (value < 0 || value > MOST_BODY_BYTES)
+            throw new ProtocolException("the answer has no usable status or length");
         return (int) value;
     }
 

@@ -114,6 +114,7 @@ abstract class Wire implements NioIoHandle {
         if (registration != null) registration.submit(ops);
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer was allocated on the heap, and is no slice.
     private void read() throws IOException {
         int length = socket.read(input.clear());
         if (length < 0) throw new EOFException("the connection closed");

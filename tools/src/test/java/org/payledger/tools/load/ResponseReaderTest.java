@@ -56,7 +56,8 @@ class ResponseReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SSH-2.0\r\n", "HTTP/1.1 OK\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 99999999999999999999\r\n"})
+    @ValueSource(strings = {"SSH-2.0\r\n", "HTTP/1.1 OK\r\n",
+            "HTTP/1.1 200 OK\r\nContent-Length: 99999999999999999999\r\n"})
     void refusesWhatIsNoAnswer(String text) {
         assertThatThrownBy(() -> read(text, 100)).isInstanceOf(ProtocolException.class);
     }
