@@ -32,12 +32,12 @@ public final class Cuts {
         Disk.deleteTree(root);
     }
 
-    static String idOf(int shard, long timeMicros) {
+    public static String idOf(int shard, long timeMicros) {
         return shard + "-" + timeMicros;
     }
 
     /** Asks for a cut, or asks again. Completes with whether it is ready. */
-    CompletableFuture<Boolean> request(ShardHost host, long timeMicros) {
+    public CompletableFuture<Boolean> request(ShardHost host, long timeMicros) {
         String id = idOf(host.number(), timeMicros);
         if (cuts.size() >= MAX_CUTS && !cuts.containsKey(id))
             throw Problem.overloaded("too many backups are under way");
@@ -58,7 +58,7 @@ public final class Cuts {
     }
 
     /** The directory of a cut that is ready. */
-    Path directoryOf(String id) {
+    public Path directoryOf(String id) {
         Cut cut = cuts.get(id);
         if (cut == null || !isReady(cut))
             throw new Problem(404, "not_found", "no cut " + Problem.quote(id) + " is ready");

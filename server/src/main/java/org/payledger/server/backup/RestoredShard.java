@@ -2,6 +2,8 @@ package org.payledger.server.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Register;
 import org.payledger.ledger.shard.Header;
@@ -22,9 +24,14 @@ public final class RestoredShard {
 
     /** Rewrites a checkpoint's directory. It works beside it. */
     public static void prepare(int shard, Path checkpoint) throws IOException {
+        prepare(shard, checkpoint, new SecureRandom());
+    }
+
+    /** @param random names the files that it writes */
+    public static void prepare(int shard, Path checkpoint, RandomGenerator random) throws IOException {
         if (shard != 0) return;
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
-        try (DurableStore store = Storage.create(MEMORY_BYTES).open(work)) {
+        try (DurableStore store = Storage.create(MEMORY_BYTES, random).open(work)) {
             store.restore(checkpoint);
             // This throws if the backup is of a later cluster version.
             Header.read(store);

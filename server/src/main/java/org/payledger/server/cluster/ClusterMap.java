@@ -77,7 +77,7 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         return clusterVersion > ClusterVersions.FIRST ? clusterVersion : FIRST_FORMAT;
     }
 
-    ClusterMap atClusterVersion(int next) {
+    public ClusterMap atClusterVersion(int next) {
         return new ClusterMap(formatAt(next), cluster, version, replicas, rules, genesis, slots, moving, members,
                 placements);
     }

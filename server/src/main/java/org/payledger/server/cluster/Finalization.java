@@ -8,7 +8,7 @@ import java.util.Map;
 import org.payledger.server.host.ClusterVersions;
 
 /** The last step of an upgrade, which raises the cluster's version once every node can serve it. */
-final class Finalization {
+public final class Finalization {
     private static final int NODES_NAMED = 10;
 
     private Finalization() {}
@@ -19,7 +19,7 @@ final class Finalization {
      * @param reports of the nodes that answered a moment ago; a node that was added since has none
      * @throws IllegalArgumentException with a message for the operator, if the cluster is not ready
      */
-    static ClusterMap to(int version, ClusterMap map, List<NodeReport> reports) {
+    public static ClusterMap to(int version, ClusterMap map, List<NodeReport> reports) {
         if (version <= map.clusterVersion()) return map;
         if (version > map.clusterVersion() + 1) {
             throw new IllegalArgumentException(

@@ -26,7 +26,7 @@ import org.payledger.storage.FileCheck;
 import org.payledger.storage.StoreView;
 
 /** This node, as its audit sees it. */
-record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implements Site {
+public record AuditSite(Maps maps, Hosts hosts, BackgroundGateway background) implements Site {
     @Override
     public LedgerRules rules() {
         return maps.current().rules();

@@ -55,12 +55,14 @@ final class Callers implements Caller {
         }
 
         void serve(Gateway gateway) {
-            new GatewayApi(gateway, () -> !abandoned).answer(call.operation).whenComplete((reply, failure) -> {
-                if (failure != null)
-                    ledger.diary().fail("Every request is answered or refused", "" + call.operation, failure);
-                else
-                    scheduler.after(travelNanos(), () -> end(reply));
-            });
+            var api = new GatewayApi(gateway, () -> !abandoned);
+            ledger.admit(gateway, call.operation, () -> !abandoned, () -> api.answer(call.operation))
+                    .whenComplete((reply, failure) -> {
+                        if (failure != null)
+                            ledger.diary().fail("Every request is answered or refused", "" + call.operation, failure);
+                        else
+                            scheduler.after(travelNanos(), () -> end(reply));
+                    });
         }
 
         /** An answer that comes too late for its caller is evidence all the same. */

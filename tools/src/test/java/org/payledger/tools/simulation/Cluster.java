@@ -20,11 +20,15 @@ import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ForceOrder;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.http.Lane;
+import org.payledger.server.http.SimulatedLane;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.SimulatedProcess;
@@ -52,6 +56,11 @@ final class Cluster {
     private @Nullable NodeProcess copy;
 
     Cluster(Simulation simulation, Plan plan, Diary diary) {
+        this(simulation, plan, diary, emptyMap(plan, simulation.scheduler().random()), NodeProcess.Origin.NOTHING);
+    }
+
+    /** @param first a map of which only the format, rules and slots are used */
+    Cluster(Simulation simulation, Plan plan, Diary diary, ClusterMap first, NodeProcess.Origin origin) {
         this.simulation = simulation;
         this.plan = plan;
         this.diary = diary;
@@ -59,19 +68,26 @@ final class Cluster {
         random = scheduler.random().split();
         invariants = new Invariants(this);
         windows = new Windows(this);
-        Duration window = plan.shortKeys() ? KeyExpiry.WINDOW : Duration.ofDays(1);
-        Duration retention = plan.shortKeys() ? KeyExpiry.RETENTION : Duration.ofDays(30);
-        var rules = new LedgerRules(random.nextLong(), window.toNanos() / 1000, retention.toNanos() / 1000,
-                LedgerRules.FOR_EVER,
-                plan.idleAfter().toNanos() / 1000);
-        SlotMap slots = SlotMap.even(plan.shards());
-        ClusterMap map = new ClusterMap(ClusterMap.FORMAT, "simulated", 1, plan.replicas(), rules, slots, slots, null,
-                List.of(), ClusterMap.empty(plan.replicas(), rules, slots, slots).placements());
+        ClusterMap map = new ClusterMap(first.format(), "simulated " + random.nextInt(), 1, plan.replicas(),
+                first.rules(), first.genesis(),
+                first.slots(), null, List.of(), first.placements());
         for (int id = 0; id < plan.nodes(); id++)
             map = adding(map, id, null);
         map = map.founded();
         for (int id = 0; id < plan.nodes(); id++)
-            install(id, map, true);
+            install(id, map, origin);
+    }
+
+    private static ClusterMap emptyMap(Plan plan, RandomGenerator random) {
+        Duration window = plan.shortKeys() ? KeyExpiry.WINDOW : Duration.ofDays(1);
+        Duration retention = plan.shortKeys() ? KeyExpiry.RETENTION : Duration.ofDays(30);
+        var rules = new LedgerRules(random.nextLong(), window.toNanos() / 1000, retention.toNanos() / 1000,
+                LedgerRules.FOR_EVER, plan.idleAfter().toNanos() / 1000);
+        SlotMap slots = SlotMap.even(plan.shards());
+        ClusterMap empty = ClusterMap.empty(plan.replicas(), rules, slots, slots);
+        return plan.faults().contains(Fault.UPGRADE)
+                ? empty.atClusterVersion(ClusterVersions.THIS_RELEASE.oldest())
+                : empty;
     }
 
     static String urlOf(int name) {
@@ -83,12 +99,12 @@ final class Cluster {
                 plan.zones() == 0 ? "" : "zone-" + name % plan.zones(), replaces);
     }
 
-    void install(int id, ClusterMap map, boolean founder) {
+    void install(int id, ClusterMap map, NodeProcess.@Nullable Origin origin) {
         installed.put(id, map);
         windows.watch(machine(id));
         if (plan.reordersNames()) machine(id).disk().reorderNames();
         try {
-            NodeProcess.install(id, machine(id), map, founder, random);
+            NodeProcess.install(id, machine(id), map, origin, random);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -102,7 +118,7 @@ final class Cluster {
         disk.setFull(false);
         disk.failReads(() -> false);
         disk.failWrites(_ -> false);
-        install(id, Objects.requireNonNull(installed.get(id)), false);
+        install(id, Objects.requireNonNull(installed.get(id)), null);
     }
 
     /** Leaves an order to force a quorum, as the command does, unless the node has no replica of the shard. */
@@ -158,6 +174,12 @@ final class Cluster {
     @Nullable
     NodeProcess reach(int id) {
         return copy != null && copy.isUp() && copy.id == id && random.nextBoolean() ? copy : up(id);
+    }
+
+    SimulatedLane laneOf(Gateway gateway, Lane lane) {
+        return Stream.concat(processes.values().stream(), Stream.ofNullable(copy))
+                .map(node -> node.laneOf(gateway, lane))
+                .filter(Objects::nonNull).findFirst().orElseThrow();
     }
 
     /** Null unless the node is running. */

@@ -3,6 +3,7 @@ package org.payledger.tools.simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,6 +76,29 @@ final class DiskAccidents {
             default -> cluster.erase(id);
         }
         return Optional.of(() -> cluster.start(id));
+    }
+
+    /** A bare majority commits, and then one of it forgets while the rest of it is away. Call it on a cluster that is well. */
+    void forgetWhenNeeded(Fault how, Traffic traffic) {
+        List<Integer> holders = new ArrayList<>(cluster.map().holdersOf(random.nextInt(cluster.plan.shards())));
+        Collections.shuffle(holders, random);
+        int majority = holders.size() / 2 + 1;
+        List<Integer> behind = holders.subList(majority, holders.size());
+        images.clear();
+        remember();
+        if (how == Fault.RESTORED_MACHINE) cluster.scheduler.runFor(TRACELESS);
+        behind.forEach(id -> cluster.ids().stream().filter(other -> !behind.contains(other))
+                .forEach(other -> cluster.simulation.network().cut(id, other)));
+        traffic.burst(500);
+        cluster.scheduler.runFor(Duration.ofSeconds(1));
+        List<Integer> away = holders.subList(1, majority);
+        away.forEach(id -> cluster.machine(id).kill());
+        behind.forEach(cluster.simulation.network()::reset);
+        forget(holders.getFirst(), how, holders.getFirst()).ifPresent(Runnable::run);
+        cluster.simulation.network().heal();
+        traffic.burst(1000);
+        cluster.scheduler.runFor(Duration.ofMillis(random.nextInt(2000)));
+        away.forEach(cluster::start);
     }
 
     /** Two nodes start on each other's disks, and then on their own again. Call it on a cluster that is well. */

@@ -12,8 +12,17 @@ import org.payledger.server.cluster.ClusterMap;
 
 /** An operator's orders to force a quorum, needed or not. Each accident starts on a cluster that is well. */
 record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, RandomGenerator random) {
-    /** Gives the order on a node that is stopped or has a leader. It must never fire. */
+    /** Gives the order on a node that is stopped, has a leader or is merely cut off. It must never fire. */
     void orderNeedlessly(int id) {
+        if (random.nextInt(3) == 0) {
+            isolate(id);
+            runFor(1500);
+            cluster.map().shardsOn(id).forEach(shard -> order(id, shard));
+            traffic.burst(7000);
+            runFor(7000);
+            cluster.simulation.network().heal();
+            return;
+        }
         boolean stopped = random.nextBoolean();
         if (stopped) cluster.machine(id).kill();
         cluster.map().shardsOn(id).forEach(shard -> order(id, shard));
@@ -24,8 +33,7 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         // The others go on without it, and later it starts while they are out of reach.
         traffic.burst(500);
         runFor(random.nextInt(2000));
-        cluster.ids().stream().filter(other -> other != id)
-                .forEach(other -> cluster.simulation.network().cut(id, other));
+        isolate(id);
         cluster.start(id);
         traffic.burst(5000);
         runFor(random.nextInt(6000));
@@ -68,10 +76,14 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         traffic.burst(5000);
         // A leader that has lost its majority takes a second to notice.
         runFor(random.nextInt(2000, 6000));
-        for (int tries = 0; tries < 4 && !leaderless().isEmpty(); tries++) {
+        for (int tries = 0; tries < 5 && !leaderless().isEmpty(); tries++) {
+            // At first the survivors may be out of each other's reach too.
+            if (tries == 0 && random.nextBoolean())
+                isolate(cluster.running().get(random.nextInt(cluster.running().size())).id);
             for (int shard : leaderless())
                 cluster.running().forEach(node -> order(node.id, shard));
-            cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(12));
+            cluster.await(() -> leaderless().isEmpty(), Duration.ofSeconds(tries == 0 ? 7 : 12));
+            cluster.simulation.network().heal();
         }
         if (mayErase) cluster.demand("the forced quorums", () -> leaderless().isEmpty());
         cluster.diary.reached.add(Rare.QUORUM_FORCED);
@@ -83,6 +95,11 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         }
         operator.finish();
         cluster.demand("a cluster that is well after a forced quorum", cluster::isWell);
+    }
+
+    private void isolate(int id) {
+        cluster.ids().stream().filter(other -> other != id)
+                .forEach(other -> cluster.simulation.network().cut(id, other));
     }
 
     private boolean isNeededNowhere(int id) {

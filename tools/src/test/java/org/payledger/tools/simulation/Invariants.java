@@ -68,6 +68,10 @@ final class Invariants {
         amnesiacs.add(node);
     }
 
+    boolean mayBeRotten(int node) {
+        return excusesOf(node).contains(Excuse.ROTTEN);
+    }
+
     void watch(NodeProcess node) {
         node.machine.disk().whenUsedOnLoop(change -> {
             if (change || NO_COLD_READS) diary.fail("No disk on a loop", "node " + node.id, new Throwable("used here"));
@@ -90,7 +94,7 @@ final class Invariants {
     /** Checks what a power loss would leave of the replica that a path belongs to, in the middle of a worker's task. */
     void probe(Machine machine, String path) {
         Matcher owner = OWNER.matcher(path);
-        if (!owner.find() || excusesOf(machine.number()).contains(Excuse.ROTTEN)) return;
+        if (!owner.find() || mayBeRotten(machine.number())) return;
         int shard = Integer.parseInt(owner.group(2));
         try {
             if (owner.group(1).equals("group")) survivingIndex(machine.number(), shard);
@@ -137,7 +141,7 @@ final class Invariants {
     }
 
     private long survivingIndex(int node, int shard) {
-        if (excusesOf(node).contains(Excuse.ROTTEN)) return 0;
+        if (mayBeRotten(node)) return 0;
         try {
             return Durability.survivingIndex(cluster.machine(node), shard, serves(node, shard));
         } catch (IOException damage) {
@@ -185,7 +189,7 @@ final class Invariants {
             diary.require(other.checksums.equals(state.checksums), "One state at one index",
                     () -> place + ": " + other + " and " + state);
         } catch (DamagedStore damage) {
-            if (!excusesOf(node.id).contains(Excuse.ROTTEN)) throw damage;
+            if (!mayBeRotten(node.id)) throw damage;
         } catch (UncheckedIOException failure) {
             if (!excusesOf(node.id).contains(Excuse.DISK_ERRORS)) throw failure;
         } catch (CancellationException _) {

@@ -25,6 +25,7 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         while (latest.sameResult(first)) {
             if (age.compareTo(life.plus(ALLOWANCE)) > 0) throw new AssertionError("A key is still known after " + age);
             if (random.nextInt(4) == 0) restartANode();
+            if (age.isZero() && random.nextBoolean()) restartAllTwoDaysLater();
             cluster.scheduler.runFor(STEP);
             latest = callers.await(pay);
             age = Duration.ofNanos(cluster.scheduler.nowNanos() - paidNanos);
@@ -40,5 +41,12 @@ record KeyExpiry(Cluster cluster, Callers callers, RandomGenerator random) {
         int id = random.nextInt(cluster.plan.nodes());
         cluster.machine(id).kill();
         cluster.start(id);
+    }
+
+    /** Ledger time follows this at once, but no replica has seen it pass. */
+    private void restartAllTwoDaysLater() {
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofDays(2)));
+        cluster.ids().forEach(cluster::start);
     }
 }

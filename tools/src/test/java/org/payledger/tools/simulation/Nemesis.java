@@ -1,6 +1,7 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,23 +20,30 @@ import org.payledger.tools.simulation.Invariants.Excuse;
 /** Inflicts a plan's faults. Each ends by itself after a while, so they overlap in every way. */
 final class Nemesis {
     private static final Duration USUAL_DELAY = Duration.ofNanos(500_000);
+    /** These last for the whole run, or come at moments of their own. */
+    private static final Set<Fault> NOT_STRUCK = EnumSet.of(Fault.KILL_BEFORE_A_SYNC, Fault.LITTLE_ROOM, Fault.AUDIT,
+            Fault.FORCED_QUORUM_WITH_LOSS);
 
     private final Cluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final List<Fault> faults;
+    private final Traffic traffic;
     private final Operator operator;
+    private final Backups backups;
     private final ForcedQuorums quorums;
     private final DiskAccidents disks;
     private final Set<Runnable> endings = new LinkedHashSet<>();
 
-    Nemesis(Cluster cluster, Traffic traffic) {
+    Nemesis(Cluster cluster, Traffic traffic, Backups backups) {
+        this.traffic = traffic;
+        this.backups = backups;
         this.cluster = cluster;
         scheduler = cluster.scheduler;
         network = cluster.simulation.network();
         random = scheduler.random().split();
-        faults = cluster.plan.faults().stream().filter(fault -> fault != Fault.FORCED_QUORUM_WITH_LOSS).toList();
+        faults = cluster.plan.faults().stream().filter(fault -> !NOT_STRUCK.contains(fault)).toList();
         operator = new Operator(cluster, traffic);
         quorums = new ForcedQuorums(cluster, traffic, operator, random);
         disks = new DiskAccidents(cluster);
@@ -66,7 +74,7 @@ final class Nemesis {
         Machine machine = cluster.machine(id);
         switch (fault) {
             case KILL -> inflict(machine::kill, () -> cluster.start(id));
-            case QUICK_RESTART, KILL_BEFORE_A_SYNC -> restart(id);
+            case QUICK_RESTART -> restart(id);
             case GENTLE_STOP -> stopGently(id);
             case POWER_LOSS -> inflict(machine::losePower, () -> cluster.start(id));
             case CRASH_IN_A_WRITE -> crash(id);
@@ -84,7 +92,12 @@ final class Nemesis {
             case HUNG_DISK -> hurt(id, Excuse.DISK_HUNG, machine::setDiskHangs);
             case FULL_DISK -> hurt(id, Excuse.DISK_ERRORS, machine.disk()::setFull);
             case FAILING_DISK -> failWrites(id, 1 << random.nextInt(7));
-            case EMPTY_DISK, OLD_DISK, RESTORED_MACHINE, CLONED_DISK, ROT -> disks.forget(id, fault, anyNode())
+            case EMPTY_DISK, OLD_DISK, RESTORED_MACHINE -> {
+                if (random.nextInt(6) == 0) whenWell(() -> disks.forgetWhenNeeded(fault, traffic));
+                else
+                    disks.forget(id, fault, id).ifPresent(this::later);
+            }
+            case CLONED_DISK, ROT -> disks.forget(id, fault, anyNode())
                     .ifPresent(this::later);
             case SWAPPED_DISKS -> whenWell(() -> disks.swap(id, anyNode()));
             case COPY_ELSEWHERE -> disks.startCopy(id).ifPresent(this::later);
@@ -97,7 +110,10 @@ final class Nemesis {
             case FORCED_QUORUM -> whenWell(() -> {
                 if (!disks.mayHideDamage()) quorums.forceWithoutLoss();
             });
-            case FORCED_QUORUM_WITH_LOSS -> throw new IllegalStateException("it comes only at the end");
+            case BACKUP -> backups.begin(id);
+            case UPGRADE -> upgrade();
+            case KILL_BEFORE_A_SYNC, LITTLE_ROOM, AUDIT, FORCED_QUORUM_WITH_LOSS ->
+                throw new IllegalStateException(fault + " is not struck");
             case FAILING_READS -> failReads(id, 1 << random.nextInt(7));
         }
     }
@@ -167,6 +183,15 @@ final class Nemesis {
             if (node.isUp()) node.machine.kill();
             cluster.start(id);
         });
+    }
+
+    /** Restarts the nodes in turn, without waiting for them as the manual asks, and finalizes before or after the last. */
+    private void upgrade() {
+        for (int id : cluster.ids()) {
+            if (random.nextBoolean()) stopGently(id);
+            scheduler.runFor(Duration.ofMillis(random.nextInt(200)));
+        }
+        if (random.nextInt(3) == 0) operator.finalizeUpgrade();
     }
 
     /** Power fails everywhere, on some machines in the middle of their work. */

@@ -21,16 +21,23 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.audit.AuditStatus;
+import org.payledger.server.audit.SimulatedAudit;
+import org.payledger.server.backup.Cuts;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.Maps;
+import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.config.Tuning;
 import org.payledger.server.host.ShardHost;
+import org.payledger.server.http.Lane;
+import org.payledger.server.http.SimulatedLane;
 import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
+import org.payledger.server.process.AuditSite;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.disk.SimulatedDisk;
@@ -40,11 +47,25 @@ import org.payledger.storage.files.Disk;
 
 /** One life of a production {@link Node}, wired to a simulated machine as the server wires it to a real one. */
 final class NodeProcess {
+    /** What a new cluster's shards start from. */
+    @FunctionalInterface
+    interface Origin {
+        Origin NOTHING = (_, _) -> null;
+
+        /** Returns the directory if it has written a state there. */
+        @Nullable
+        Path write(int shard, Path directory) throws IOException;
+    }
+
     final int id;
     final Machine machine;
     final SimulatedProcess process;
+    final Cuts cuts;
 
     private final Maps maps;
+    private final Map<Gateway, Map<Lane, SimulatedLane>> lanes = new HashMap<>();
+    private final int room;
+    private @Nullable Census census;
     private final Map<Loop, Gateway> gateways = new HashMap<>();
     private @Nullable Node node;
 
@@ -56,6 +77,8 @@ final class NodeProcess {
         NodeDirectory directory = directoryOn(machine.disk());
         Disk.createDirectories(directory.data());
         maps = Maps.load(directory);
+        cuts = new Cuts(directory.cuts());
+        room = plan.faults().contains(Fault.LITTLE_ROOM) ? random.nextInt(1, 9) : 2048;
         var chart = new MapChart(maps);
         process.routeBy(() -> chart.layout().grid());
         Loops loops = process.loops();
@@ -67,8 +90,9 @@ final class NodeProcess {
                 () -> 0, () -> machine.turnDelay().toNanos());
         loops.first().execute(() -> {
             var made = new Node(environment);
-            made.join(new Census(process.network(), () -> new NodeReport(id, Node.VERSION, made.isHealthy(),
-                    made.clock().dateMicros(), 0, 0, 0, made.replicas(), new AuditStatus(0, List.of()), List.of())));
+            census = new Census(process.network(), () -> new NodeReport(id, Node.VERSION, made.isHealthy(),
+                    made.clock().dateMicros(), 0, 0, 0, made.replicas(), new AuditStatus(0, List.of()), List.of()));
+            made.join(census);
             node = made;
         });
     }
@@ -81,14 +105,18 @@ final class NodeProcess {
         return machine.memory().root().resolve("witness");
     }
 
-    /** Writes what {@code init} would, and founds the shards that a new cluster's map gives the node. */
-    static void install(int id, Machine machine, ClusterMap map, boolean founder, RandomGenerator random)
+    /** Writes what {@code init} would. Given an origin, it founds the shards that the map gives the node. */
+    static void install(int id, Machine machine, ClusterMap map, @Nullable Origin origin, RandomGenerator random)
             throws IOException {
         NodeDirectory directory = directoryOn(machine.disk());
         Disk.createDirectories(directory.data());
         Disk.replace(directory.firstMap(), ConfigFiles.MAPPER.writeValueAsBytes(map));
-        for (int shard : founder ? map.shardsOn(id) : List.<Integer>of()) {
-            new ReplicaDirectory(directory.consensus(), shard).found(id, map.holdersOf(shard), null, random.nextLong());
+        for (int shard = 0; origin != null && shard < map.placements().size(); shard++) {
+            if (!map.holdersOf(shard).contains(id)) continue;
+            Path state = origin.write(shard, directory.data().resolve("first-state"));
+            new ReplicaDirectory(directory.consensus(), shard).found(id, map.holdersOf(shard), state,
+                    random.nextLong());
+            if (state != null) Disk.deleteTree(state);
         }
         Disk.syncTree(directory.root());
     }
@@ -126,7 +154,24 @@ final class NodeProcess {
     /** Runs a task on one of the node's loops, with that loop's gateway. */
     void enter(RandomGenerator random, Consumer<Gateway> task) {
         Loop loop = process.loops().all().get(random.nextInt(process.loops().all().size()));
-        loop.execute(() -> task.accept(gateways.computeIfAbsent(loop, node()::gatewayOn)));
+        loop.execute(() -> task.accept(gateways.computeIfAbsent(loop, this::gatewayOn)));
+    }
+
+    /** Null unless the gateway is one of this process's. */
+    @Nullable
+    SimulatedLane laneOf(Gateway gateway, Lane lane) {
+        return lanes.getOrDefault(gateway, Map.of()).get(lane);
+    }
+
+    SimulatedAudit newAudit(UnaryOperator<CompletableFuture<?>> await) {
+        return new SimulatedAudit(id, new AuditSite(maps, node().hosts(), node().background()), node().hosts(), await);
+    }
+
+    CompletableFuture<ClusterMap> finalizeUpgrade(int version) {
+        return change(map -> map)
+                .thenCompose(
+                        map -> Objects.requireNonNull(census).survey(map.present().stream().map(Member::id).toList()))
+                .thenCompose(reports -> change(map -> Finalization.to(version, map, reports)));
     }
 
     CompletableFuture<ClusterMap> change(UnaryOperator<ClusterMap> change) {
@@ -137,6 +182,13 @@ final class NodeProcess {
     CompletableFuture<?> stop() {
         return node().resign().exceptionally(_ -> null).thenCompose(_ -> node().checkpoint()).exceptionally(_ -> null)
                 .thenCompose(_ -> node().close());
+    }
+
+    private Gateway gatewayOn(Loop loop) {
+        Gateway gateway = node().gatewayOn(loop);
+        lanes.put(gateway, Map.of(Lane.WRITES, new SimulatedLane(loop, Lane.WRITES, room), Lane.READS,
+                new SimulatedLane(loop, Lane.READS, room)));
+        return gateway;
     }
 
     private Node node() {

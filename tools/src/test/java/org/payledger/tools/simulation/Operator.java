@@ -6,16 +6,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.simulator.Scheduler;
 
-/** Changes the cluster as an operator would: through any node, again if no answer comes, and at times twice or late. */
+/** Changes the cluster as an operator would: through any node, again if no answer comes, and at times twice, late or cut off. */
 final class Operator {
     private static final int MOST_ADDED = 3;
+    private static final int MOST_CUT_OFFS = 3;
 
     private final Cluster cluster;
     private final Scheduler scheduler;
@@ -24,6 +27,7 @@ final class Operator {
     private int nextName;
     private int shards;
     private int unfinished;
+    private int cutOffs;
 
     Operator(Cluster cluster, Traffic traffic) {
         this.cluster = cluster;
@@ -41,7 +45,7 @@ final class Operator {
         // A late repeat would add the address anew if its node had been drained meanwhile.
         command(map -> memberOf(map, name).isPresent() ? map : cluster.adding(map, name, replaces),
                 map -> memberOf(map, name).map(Member::id).filter(id -> !cluster.ids().contains(id)).ifPresent(id -> {
-                    cluster.install(id, map, false);
+                    cluster.install(id, map, null);
                     cluster.start(id);
                 }));
         perhapsAwait(Operator::isCopying);
@@ -57,6 +61,11 @@ final class Operator {
         int count = shards;
         command(map -> map.withShards(count), _ -> {});
         perhapsAwait(map -> map.moving() != null);
+    }
+
+    /** It is refused while a node is down, and then given again. */
+    void finalizeUpgrade() {
+        give(node -> node.finalizeUpgrade(ClusterVersions.THIS_RELEASE.newest()), _ -> {});
     }
 
     void finish() {
@@ -98,25 +107,39 @@ final class Operator {
                 return map;
             }
         };
+        give(node -> node.change(unlessRefused), then);
+    }
+
+    private void give(Function<NodeProcess, CompletableFuture<ClusterMap>> command, Consumer<ClusterMap> then) {
         for (int copy = random.nextInt(1, 3); copy > 0; copy--) {
             unfinished++;
             long delayMillis = copy == 1 || random.nextBoolean() ? 0 : random.nextInt(3000);
-            scheduler.after(Duration.ofMillis(delayMillis), () -> insist(unlessRefused, then));
+            scheduler.after(Duration.ofMillis(delayMillis), () -> insist(command, then));
         }
     }
 
-    private void insist(UnaryOperator<ClusterMap> change, Consumer<ClusterMap> then) {
+    private void insist(Function<NodeProcess, CompletableFuture<ClusterMap>> command, Consumer<ClusterMap> then) {
         List<NodeProcess> nodes = cluster.running();
-        CompletableFuture<ClusterMap> answer = nodes.isEmpty()
-                ? new CompletableFuture<>()
-                : nodes.get(random.nextInt(nodes.size())).change(change);
+        NodeProcess node = nodes.isEmpty() ? null : nodes.get(random.nextInt(nodes.size()));
+        CompletableFuture<ClusterMap> answer = node == null ? new CompletableFuture<>() : command.apply(node);
+        if (node != null && cutOffs < MOST_CUT_OFFS && random.nextInt(4) == 0) cutOff(node);
         scheduler.after(Duration.ofMillis(random.nextInt(20, 1000)), () -> {
             if (answer.state() != Future.State.SUCCESS) {
-                insist(change, then);
+                insist(command, then);
                 return;
             }
             unfinished--;
             then.accept(answer.resultNow());
+        });
+    }
+
+    /** The node dies in one of the command's steps. */
+    private void cutOff(NodeProcess node) {
+        cutOffs++;
+        scheduler.after(random.nextLong(20_000_000), () -> {
+            if (!node.isUp()) return;
+            node.machine.kill();
+            cluster.start(node.id);
         });
     }
 }

@@ -34,6 +34,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         // Most accidents do harm only while some replica is behind.
         if (random.nextInt(4) != 0)
             faults.add(List.of(Fault.KILL, Fault.ISOLATION, Fault.PAUSE).get(random.nextInt(3)));
+        if (faults.contains(Fault.ROT) || random.nextInt(8) == 0) faults.add(Fault.AUDIT);
         if (random.nextInt(4) == 0) faults.add(Fault.KILL_BEFORE_A_SYNC);
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
                 random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
@@ -47,5 +48,11 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
     static Plan calm() {
         return new Plan(3, 3, 1, 0, 1, false, 1 << 20, 1 << 20, Duration.ofMinutes(10), Duration.ofMinutes(10), false,
                 new Population(3, 2, 1, 1, 2), Set.of(), 0, 0, 32, false);
+    }
+
+    Plan withoutFaults() {
+        return new Plan(nodes, replicas, shards, zones, mostLoops, thrifty, checkpointLogBytes, storeMemoryBytes,
+                rebuildAfter,
+                idleAfter, shortKeys, people, Set.of(), 0, burst, probeEvery, reordersNames);
     }
 }

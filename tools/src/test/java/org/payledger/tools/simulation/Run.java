@@ -21,6 +21,8 @@ final class Run {
 
     private final Cluster cluster;
     private final Traffic traffic;
+    private final Backups backups;
+    private final Audits audits;
     private final Nemesis nemesis;
     private final RandomGenerator random;
 
@@ -30,20 +32,23 @@ final class Run {
         diary.note(plan.toString());
         cluster = new Cluster(simulation, plan, diary);
         traffic = new Traffic(cluster);
-        nemesis = new Nemesis(cluster, traffic);
+        backups = new Backups(cluster);
+        audits = new Audits(cluster);
+        nemesis = new Nemesis(cluster, traffic, backups);
     }
 
     /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
     static Result of(long seed, Consumer<String> log, Consumer<History> evidence) {
         var simulation = new Simulation(seed);
-        return Diary.keep(seed, simulation.scheduler(), log, diary -> new Run(seed, simulation, diary).play(evidence));
+        return Diary.keep(seed, simulation.scheduler(), log,
+                diary -> new Run(seed, simulation, diary).play(log, evidence));
     }
 
     static Result of(long seed) {
         return of(seed, _ -> {}, _ -> {});
     }
 
-    private Result play(Consumer<History> evidence) {
+    private Result play(Consumer<String> log, Consumer<History> evidence) {
         History history = traffic.history(List.of());
         try {
             endure();
@@ -53,6 +58,7 @@ final class Run {
                 traffic.probe();
                 history = traffic.readEverything();
             }
+            audits.round();
             cluster.invariants.compareAll();
             runFor(50);
         } finally {
@@ -60,6 +66,7 @@ final class Run {
         }
         if (!cluster.lostWrites) judge(history);
         if (cluster.plan.shortKeys() && !cluster.lostWrites) new KeyExpiry(cluster, traffic.callers, random).check();
+        if (!cluster.lostWrites) backups.restore(history, log);
         Scheduler scheduler = cluster.scheduler;
         return new Result(scheduler.trace(), cluster.diary.reached, history.exchanges().size(),
                 Duration.ofNanos(scheduler.nowNanos()));
@@ -81,6 +88,7 @@ final class Run {
             long spreadMillis = 1L << random.nextInt(1, 9);
             traffic.burst(spreadMillis);
             runFor(random.nextLong(2 * spreadMillis));
+            audits.round();
             nemesis.strike();
             long pauseMillis = 1L << random.nextInt(3, 12);
             traffic.burst(pauseMillis);

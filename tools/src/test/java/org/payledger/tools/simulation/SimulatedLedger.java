@@ -1,11 +1,15 @@
 package org.payledger.tools.simulation;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.load.Population;
 
@@ -26,6 +30,12 @@ interface SimulatedLedger {
 
     /** Runs a task with one of a node's gateways, or returns false if the node is down. */
     boolean enter(int node, RandomGenerator random, Consumer<Gateway> task);
+
+    /** Starts an attempt on its gateway's loop when the node has room for it, or refuses it. */
+    default CompletableFuture<Reply> admit(Gateway gateway, Operation operation, BooleanSupplier waiting,
+            Supplier<CompletableFuture<Reply>> work) {
+        return work.get();
+    }
 
     /** Runs the simulation until something holds that must come about once the faults have stopped. */
     void demand(String what, BooleanSupplier done);

@@ -1,16 +1,27 @@
 package org.payledger.tools.simulation;
 
+import static org.payledger.tools.chaos.history.Views.JSON;
+
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.http.Lane;
 import org.payledger.simulator.Scheduler;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Rules;
+import org.payledger.tools.chaos.history.Views;
 import org.payledger.tools.chaos.load.Population;
 
 /** A cluster of production nodes, as its callers see it. */
 record WholeNodes(Cluster cluster) implements SimulatedLedger {
+    private static final Reply OVERLOADED = new Reply(429, false,
+            JSON.writeValueAsBytes(new Views.Problem("overloaded", true)));
+
     @Override
     public Scheduler scheduler() {
         return cluster.scheduler;
@@ -46,6 +57,16 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
         NodeProcess node = cluster.reach(id);
         if (node != null) node.enter(random, task);
         return node != null;
+    }
+
+    @Override
+    public CompletableFuture<Reply> admit(Gateway gateway, Operation operation, BooleanSupplier waiting,
+            Supplier<CompletableFuture<Reply>> work) {
+        return cluster.laneOf(gateway, operation instanceof Operation.Write ? Lane.WRITES : Lane.READS)
+                .admit(waiting, work, reply -> !reply.unknown(), OVERLOADED).thenApply(reply -> {
+                    if (reply.status() == 429) cluster.diary.reached.add(Rare.NOT_ADMITTED);
+                    return reply;
+                });
     }
 
     @Override

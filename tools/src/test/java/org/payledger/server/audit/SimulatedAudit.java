@@ -1,0 +1,75 @@
+package org.payledger.server.audit;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.Ids;
+import org.payledger.server.host.Hosts;
+import org.payledger.server.host.ShardHost;
+import org.payledger.storage.DamagedStore;
+
+/**
+ * One node's continuous audit and scrub, with no thread or budget of time. Where the audit would block, the simulation runs
+ * on. Replicas are not compared with their peers, since the answers come from threads.
+ */
+public final class SimulatedAudit {
+    private static final long NO_HURRY_NANOS = Duration.ofDays(1).toNanos();
+
+    private final int node;
+    private final Site site;
+    private final Meters meters = new Meters(new CompositeMeterRegistry());
+    private final Map<Integer, Watch> watches = new TreeMap<>();
+
+    /** @param await runs the simulation until a future is done, and returns one that is */
+    public SimulatedAudit(int node, Site real, Hosts hosts, UnaryOperator<CompletableFuture<?>> await) {
+        this.node = node;
+        site = (Site) Proxy.newProxyInstance(Site.class.getClassLoader(), new Class<?>[]{Site.class},
+                (_, method, given) -> switch (method.getName()) {
+                    case "view", "checkFiles" -> await.apply((CompletableFuture<?>) method.invoke(real, given));
+                    case "takeReplacedRows" -> {
+                        ShardHost host = hosts.get((int) given[0]);
+                        yield host == null
+                                ? false
+                                : await.apply(host.locally(
+                                        (ledger, _) -> ledger.takeReplacedRows((long) given[1], (Encoder) given[2])))
+                                        .join();
+                    }
+                    default -> method.invoke(real, given);
+                });
+    }
+
+    /** Returns whether any replica could be audited. */
+    public boolean round(long nowNanos) {
+        boolean audited = false;
+        watches.keySet().retainAll(site.localShards());
+        for (int shard : site.localShards()) {
+            Watch watch = watches.computeIfAbsent(shard,
+                    _ -> new Watch(site, new Findings(node, shard, new Ids(site.rules())), meters));
+            try {
+                watch.round(site.view(shard).join(), nowNanos, NO_HURRY_NANOS);
+                audited = true;
+            } catch (CompletionException | Unchecked | CancellationException | UncheckedIOException _) {
+                watch.interrupt();
+                watch.restartScrub();
+            } catch (DamagedStore damage) {
+                site.halt(shard, damage);
+                watches.remove(shard);
+                watch.close();
+            }
+        }
+        return audited;
+    }
+
+    public List<Finding> findings() {
+        return watches.values().stream().flatMap(watch -> watch.allFindings().stream()).toList();
+    }
+}

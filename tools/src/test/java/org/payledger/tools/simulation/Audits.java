@@ -1,0 +1,44 @@
+package org.payledger.tools.simulation;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.payledger.server.audit.SimulatedAudit;
+import org.payledger.simulator.disk.Crash;
+
+/** Runs the nodes' audits among the faults. They must stay quiet on right books, and they have rotten replicas rebuilt. */
+final class Audits {
+    private static final Duration PATIENCE = Duration.ofMillis(100);
+
+    private final Cluster cluster;
+    private final Map<NodeProcess, SimulatedAudit> audits = new LinkedHashMap<>();
+
+    Audits(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void round() {
+        if (!cluster.plan.faults().contains(Fault.AUDIT) || cluster.lostWrites) return;
+        for (NodeProcess node : cluster.running()) {
+            try {
+                if (node.isUp() && audits.computeIfAbsent(node, _ -> node.newAudit(this::await))
+                        .round(cluster.scheduler.nowNanos()))
+                    cluster.diary.reached.add(Rare.AUDITED);
+            } catch (Crash _) {
+                // Its machine has died meanwhile.
+            }
+        }
+        audits.keySet().removeIf(node -> !node.isUp());
+        audits.forEach((node, audit) -> cluster.diary.require(
+                cluster.invariants.mayBeRotten(node.id) || audit.findings().isEmpty(),
+                "The audit is quiet on right books", () -> audit.findings().getFirst().sentence()));
+    }
+
+    private CompletableFuture<?> await(CompletableFuture<?> answer) {
+        return cluster.scheduler.runUntil(answer::isDone, PATIENCE)
+                ? answer
+                : CompletableFuture.failedFuture(new TimeoutException());
+    }
+}

@@ -1,0 +1,157 @@
+package org.payledger.tools.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.backup.Cuts;
+import org.payledger.server.backup.RestoredShard;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.host.ShardHost;
+import org.payledger.simulator.Simulation;
+import org.payledger.simulator.disk.Crash;
+import org.payledger.storage.files.Disk;
+import org.payledger.tools.chaos.history.Exchange;
+import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.chaos.history.Operation;
+import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views.Transaction;
+
+/** Takes backups among the faults, in the command's steps, and in the end restores the last into a new cluster. */
+final class Backups {
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final int POLLS = 60;
+
+    private final class Backup {
+        final ClusterMap map = cluster.map();
+        final long beganNanos = cluster.scheduler.nowNanos();
+        final Map<Integer, Map<String, byte[]>> files = new TreeMap<>();
+        long timeMicros;
+    }
+
+    private final Cluster cluster;
+    private final SplittableRandom random;
+    private @Nullable Backup latest;
+
+    Backups(Cluster cluster) {
+        this.cluster = cluster;
+        random = cluster.scheduler.random().split();
+    }
+
+    /** A backup that meets a fault is given up. */
+    void begin(int through) {
+        var backup = new Backup();
+        NodeProcess node = cluster.up(through);
+        if (node == null) return;
+        node.enter(random, gateway -> gateway.snapshot().thenAccept(now -> cluster.scheduler.after(0, () -> {
+            backup.timeMicros = now.asOf() + random.nextLong(10_000, 1_000_000);
+            for (int shard = 0; shard < backup.map.placements().size(); shard++) {
+                List<Integer> members = backup.map.placements().get(shard).members();
+                NodeProcess source = members.isEmpty() ? null : cluster.up(members.get(random.nextInt(members.size())));
+                if (source != null && !cluster.invariants.mayBeRotten(source.id)) poll(backup, source, shard, POLLS);
+            }
+        })));
+    }
+
+    /** The restored ledger holds the first one's journals up to the backup's time, replays their keys, and has sound books. */
+    void restore(History original, Consumer<String> log) {
+        Backup backup = latest;
+        if (backup == null) return;
+        var simulation = new Simulation(random.nextLong());
+        try (var diary = new Diary(simulation.scheduler(), log)) {
+            diary.note("a backup is restored");
+            SlotMap slots = new SlotMap(backup.map.slots().version(), backup.files.size(), backup.map.slots().ranges());
+            var restored = new Cluster(simulation, cluster.plan.withoutFaults(), diary,
+                    ClusterMap.empty(cluster.plan.replicas(), backup.map.rules(), backup.map.genesis(), slots),
+                    (shard, directory) -> write(backup, shard, directory));
+            for (int id : restored.ids()) {
+                restored.machine(id).shiftClock(Duration.ofNanos(cluster.scheduler.nowNanos()));
+                restored.start(id);
+            }
+            restored.demand("a restored cluster that is well", restored::isWell);
+            restored.scheduler.runFor(Duration.ofSeconds(5));
+            var traffic = new Traffic(restored);
+            checkReplays(backup, original, traffic.callers);
+            List<List<Transaction>> feed = traffic.readEverything().feed();
+            checkJournals(backup, original.feed(), feed);
+            new Aftermath(restored, traffic.callers).check(feed);
+        }
+        cluster.diary.reached.add(Rare.BACKUP_RESTORED);
+    }
+
+    private void poll(Backup backup, NodeProcess source, int shard, int pollsLeft) {
+        ShardHost host = source.hosts().stream().filter(any -> any.number() == shard).findAny().orElse(null);
+        if (host == null || !source.isUp() || pollsLeft == 0) return;
+        CompletableFuture<Boolean> ready = source.cuts.request(host, backup.timeMicros);
+        cluster.scheduler.after(POLL, () -> {
+            if (ready.isCompletedExceptionally()) return;
+            if (ready.getNow(false) && source.isUp()) copy(backup, source, shard);
+            else
+                poll(backup, source, shard, pollsLeft - 1);
+        });
+    }
+
+    private void copy(Backup backup, NodeProcess source, int shard) {
+        Map<String, byte[]> files = new TreeMap<>();
+        try {
+            for (Path file : Disk.list(source.cuts.directoryOf(Cuts.idOf(shard, backup.timeMicros))))
+                files.put(file.getFileName().toString(), Files.readAllBytes(file));
+        } catch (IOException | UncheckedIOException | Crash _) {
+            return;
+        }
+        // The command checks each file that it copies.
+        if (!cluster.invariants.mayBeRotten(source.id)) backup.files.put(shard, files);
+        if (backup.files.size() == cluster.map().placements().size()) latest = backup;
+    }
+
+    private Path write(Backup backup, int shard, Path directory) throws IOException {
+        Files.createDirectories(directory);
+        for (Map.Entry<String, byte[]> file : backup.files.getOrDefault(shard, Map.of()).entrySet())
+            Files.write(directory.resolve(file.getKey()), file.getValue());
+        RestoredShard.prepare(shard, directory, random.split());
+        return directory;
+    }
+
+    private static void checkReplays(Backup backup, History original, Callers callers) {
+        Map<Operation, Reply> sent = new HashMap<>();
+        for (Exchange first : original.exchanges()) {
+            if (!(first.operation() instanceof Operation.Keyed) || !first.reply().succeeded()
+                    || first.answered() >= backup.beganNanos
+                    || sent.put(first.operation(), first.reply()) != null)
+                continue;
+            callers.send(first.operation(), again -> {
+                if (!again.replayed() || !again.sameResult(first.reply()))
+                    throw new AssertionError("After a restore, " + first + " is answered by " + again);
+            });
+        }
+        callers.awaitAnswers();
+    }
+
+    private static void checkJournals(Backup backup, List<List<Transaction>> original,
+            List<List<Transaction>> restored) {
+        Instant time = Instant.EPOCH.plus(backup.timeMicros, ChronoUnit.MICROS);
+        for (int shard = 0; shard < original.size(); shard++) {
+            List<Transaction> expected = original.get(shard).stream().filter(row -> !row.time().isAfter(time)).toList();
+            List<Transaction> found = shard >= restored.size()
+                    ? List.of()
+                    : restored.get(shard).stream().filter(row -> !row.time().isAfter(time)).toList();
+            if (!found.equals(expected)) {
+                throw new AssertionError(
+                        "After a restore, shard " + shard + " has " + found.size() + " transactions up to " + time
+                                + ", which differ from the " + expected.size() + " that it had");
+            }
+        }
+    }
+}
