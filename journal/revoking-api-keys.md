@@ -58,7 +58,11 @@ revoked, which shards are silent, and when it could still work. The rule counts 
 in that case as soon as one cell has lost two nodes.
 
 A list that missed a revocation, or that belongs to a new shard, is completed by the next node that reads it. The quorum follows the
-number of shards, so a part of the cluster that was cut off before shards were added still goes by its smaller quorum. That is not closed.
+number of shards, so a node that was cut off before shards were added still goes by its smaller quorum. Once the simulation ran API keys, it let
+a revoked key in that way. A revocation now counts the silent shards against every size that the ledger has had. So in a ledger that began
+with two shards, shard 1 must always answer, and one that began with seven or more loses nothing. The revoking node may also be the last
+to hear of new shards. It looks at its map again after the lease, and starts over if that has grown. This assumes that a node which reaches
+shard 0 learns the map within two seconds.
 
 ## Restored keys
 

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.net.NettyLoop;
 import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.HttpServer;
@@ -37,11 +38,12 @@ public final class ApiServer implements AutoCloseable {
      * @param clock the cluster's time, so that one wild clock does not refuse every signature
      * @param rootKeyHash the hash of the admin key that the cluster began with
      * @param keyCacheFile where the API keys' hashes are kept, for restarts while their shard is down
-     * @param keyShardTrouble says what is wrong with that shard
+     * @param firstShards how many shards the ledger began with
+     * @param keyShardTrouble says what is wrong with the keys' shard
      */
     public record Options(HttpServer.Listener listener, Function<EventLoop, Gateway> gateways, BooleanSupplier ready,
             PrometheusMeterRegistry registry, InstantSource clock, String rootKeyHash, List<String> webhookSecrets,
-            Path keyCacheFile, Supplier<CompletableFuture<String>> keyShardTrouble) {}
+            Path keyCacheFile, int firstShards, Supplier<CompletableFuture<String>> keyShardTrouble) {}
 
     private final Traffic traffic;
     private final ApiKeys keys;
@@ -53,8 +55,9 @@ public final class ApiServer implements AutoCloseable {
         Function<EventLoop, Gateway> gateways = loop -> made.computeIfAbsent(loop, options.gateways());
         EventLoop background = options.listener().workers().next();
         traffic = new Traffic(options.registry());
-        keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), background, gateways.apply(background),
-                options.keyShardTrouble());
+        keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), NettyLoop.of(background),
+                gateways.apply(background),
+                options.firstShards(), options.keyShardTrouble());
 
         new WriteRoutes(traffic).addTo(routes);
         routes.stream("/v1/stream", Permission.READ);

@@ -1,6 +1,7 @@
 package org.payledger.server.auth;
 
-import io.netty.channel.EventLoop;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -8,13 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
+import org.payledger.runtime.Loop;
 import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -48,7 +49,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     private final ApiKey root;
     private final KeyCache cache;
-    private final EventLoop loop;
+    private final Loop loop;
     private final Gateway gateway;
     private final Supplier<CompletableFuture<String>> trouble;
     private final Revocations revocations;
@@ -63,23 +64,24 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     /**
      * @param gateway belongs to the loop
+     * @param firstShards how many shards the ledger began with
      * @param trouble says what is wrong with the register's shard
      */
-    public ApiKeys(String rootHash, Path cacheFile, EventLoop loop, Gateway gateway,
+    public ApiKeys(String rootHash, Path cacheFile, Loop loop, Gateway gateway, int firstShards,
             Supplier<CompletableFuture<String>> trouble) {
         this.trouble = trouble;
         this.root = new ApiKey(rootHash, "root", Permission.ADMIN, 0);
-        this.cache = new KeyCache(cacheFile);
+        this.cache = new KeyCache(cacheFile, loop);
         this.loop = loop;
         this.gateway = gateway;
-        revocations = new Revocations(loop, gateway, this::noteRevoked,
+        revocations = new Revocations(loop, gateway, firstShards, this::noteRevoked,
                 () -> copy.table().retired().stream().map(ApiKey::number).toList());
         cache.load().ifPresent(register -> copy = copyOf(register));
     }
 
     public void start() {
         loop.execute(() -> {
-            renew().thenApply(_ -> true).completeOnTimeout(false, FIRST_READ_MILLIS, TimeUnit.MILLISECONDS)
+            CompletableFuture.anyOf(renew(), loop.after(MILLISECONDS.toNanos(FIRST_READ_MILLIS)))
                     .whenCompleteAsync((_, _) -> revocations.run(), loop);
             poll();
         });
@@ -205,7 +207,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private void poll() {
         if (closed) return;
         renew().thenCompose(this::repair)
-                .whenComplete((_, _) -> loop.schedule(this::poll, pollMillis(), TimeUnit.MILLISECONDS));
+                .whenComplete((_, _) -> loop.schedule(MILLISECONDS.toNanos(pollMillis()), this::poll));
     }
 
     /** A forced quorum on shard 0 can lose a revocation that the other shards remember. */
@@ -237,7 +239,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         if (read == null) return;
         Copy before = copy;
         gateway.register(REGISTER).thenApply(register -> adopt(register, before)).whenComplete((register, failure) -> {
-            loop.schedule(this::readIfAsked, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+            loop.schedule(MILLISECONDS.toNanos(PAUSE_MILLIS), this::readIfAsked);
             if (failure == null) {
                 read.complete(register);
             } else {

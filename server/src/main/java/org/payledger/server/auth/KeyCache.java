@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Register;
+import org.payledger.runtime.Loop;
 import org.payledger.storage.files.SealedFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,12 +21,12 @@ final class KeyCache implements AutoCloseable {
     private static final Codec<Register> CODEC = Codec.of(Register.class);
 
     private final Path file;
-    private final ExecutorService writer = new ThreadPoolExecutor(0, 1, 1, TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("key-cache").daemon().factory());
+    private final Loop loop;
+    private final AtomicReference<@Nullable Register> unsaved = new AtomicReference<>();
 
-    KeyCache(Path file) {
+    KeyCache(Path file, Loop loop) {
         this.file = file;
+        this.loop = loop;
     }
 
     Optional<Register> load() {
@@ -38,19 +38,23 @@ final class KeyCache implements AutoCloseable {
         }
     }
 
-    /** Returns at once. Writes happen in order. */
+    /** Returns at once. The last copy that was given is the last to be written. */
     void save(Register register) {
-        writer.execute(() -> {
-            try {
-                FORMAT.write(file, CODEC.encode(register));
-            } catch (IOException e) {
-                LOG.warn("Could not write {}: {}", file, e.toString());
-            }
-        });
+        unsaved.set(register);
+        loop.offload(Loop.Workers.BACKGROUND, Executors.callable(this::write));
     }
 
     @Override
     public void close() {
-        writer.close();
+        write();
+    }
+
+    private synchronized void write() {
+        Register register = unsaved.getAndSet(null);
+        try {
+            if (register != null) FORMAT.write(file, CODEC.encode(register));
+        } catch (IOException e) {
+            LOG.warn("Could not write {}: {}", file, e.toString());
+        }
     }
 }

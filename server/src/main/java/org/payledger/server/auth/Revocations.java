@@ -1,6 +1,7 @@
 package org.payledger.server.auth;
 
-import io.netty.channel.EventLoop;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
+import org.payledger.runtime.Loop;
 import org.payledger.server.http.Problem;
 
 /**
@@ -47,24 +48,16 @@ final class Revocations {
     }
 
     /** A moment by both clocks, since the monotonic one may stand still while a machine is suspended. */
-    private record Moment(long nanos, long wallMillis) {
-        static Moment now() {
-            return new Moment(System.nanoTime(), System.currentTimeMillis());
-        }
-
-        boolean isWithin(long millis) {
-            return System.nanoTime() - nanos < TimeUnit.MILLISECONDS.toNanos(millis)
-                    && Math.abs(System.currentTimeMillis() - wallMillis) < millis;
-        }
-    }
+    private record Moment(long nanos, long wallMicros) {}
 
     /** Callers who wait for a read with this number or a later one, which therefore began after they came. */
     private record Waiters(long firstRead, CompletableFuture<Boolean> confirmed) {}
 
     private record Read(long number, Moment began, int quorum, Set<Integer> answered) {}
 
-    private final EventLoop loop;
+    private final Loop loop;
     private final Gateway gateway;
+    private final int firstShards;
     private final Consumer<List<Long>> onRead;
     private final Supplier<List<Long>> latest;
     private volatile Moment leasedAt = new Moment(0, 0);
@@ -82,9 +75,10 @@ final class Revocations {
      * @param onRead is told of each list before the lease is renewed
      * @param latest the keys that were revoked last, as far as this node's copy of the table goes
      */
-    Revocations(EventLoop loop, Gateway gateway, Consumer<List<Long>> onRead, Supplier<List<Long>> latest) {
+    Revocations(Loop loop, Gateway gateway, int firstShards, Consumer<List<Long>> onRead, Supplier<List<Long>> latest) {
         this.loop = loop;
         this.gateway = gateway;
+        this.firstShards = firstShards;
         this.onRead = onRead;
         this.latest = latest;
     }
@@ -95,18 +89,28 @@ final class Revocations {
     }
 
     /** Completes once no node accepts the key in a request that begins later. */
-    CompletableFuture<?> publish(Gateway caller, ApiKey key) {
+    CompletableFuture<Boolean> publish(Gateway caller, ApiKey key) {
         int shards = caller.shards();
         Set<Integer> missing = new ConcurrentSkipListSet<>(IntStream.range(0, shards).boxed().toList());
         var recorded = new CompletableFuture<Boolean>();
         CompletableFuture.allOf(IntStream.range(0, shards)
                 .mapToObj(shard -> add(caller, shard, List.of(key.number())).thenRun(() -> {
                     missing.remove(shard);
-                    if (!missing.contains(0) && missing.size() < quorum(shards)) recorded.complete(true);
+                    if (!givesLease(missing, shards)) recorded.complete(true);
                 })).toArray(CompletableFuture[]::new))
                 .whenComplete((_, _) -> recorded.completeExceptionally(unconfirmed(missing)));
-        return recorded.thenCompose(_ -> new CompletableFuture<Boolean>().completeOnTimeout(true, LEASE_MILLIS,
-                TimeUnit.MILLISECONDS));
+        return recorded.thenCompose(_ -> loop.after(MILLISECONDS.toNanos(LEASE_MILLIS)))
+                // Other nodes may have heard of new shards first, and hold a lease from those.
+                .thenComposeAsync(_ -> gateway.shards() == shards
+                        ? CompletableFuture.completedFuture(true)
+                        : publish(gateway, key), loop);
+    }
+
+    /** A node that has long been cut off goes by the number of shards that the ledger had then. */
+    private boolean givesLease(Set<Integer> lists, int shards) {
+        return lists.contains(0) || IntStream.rangeClosed(Math.min(firstShards, shards), shards)
+                .filter(count -> count <= 2 * LARGEST_QUORUM || count == shards)
+                .anyMatch(count -> lists.stream().filter(shard -> shard < count).count() >= quorum(count));
     }
 
     private static Problem unconfirmed(Set<Integer> missing) {
@@ -126,8 +130,13 @@ final class Revocations {
         });
     }
 
+    private boolean isWithin(Moment moment, long millis) {
+        return loop.nanoTime() - moment.nanos < MILLISECONDS.toNanos(millis)
+                && Math.abs(loop.wallMicros() - moment.wallMicros) < MILLISECONDS.toMicros(millis);
+    }
+
     boolean isLeased() {
-        return leasedAt.isWithin(LEASE_MILLIS);
+        return isWithin(leasedAt, LEASE_MILLIS);
     }
 
     /** Completes once this node knows every revocation that was acknowledged before the call, or fails soon. */
@@ -144,8 +153,8 @@ final class Revocations {
         waiting.removeIf(waiters -> waiters.confirmed.isDone());
         if (isLeased()) return CompletableFuture.completedFuture(true);
         if (waiting.isEmpty() || waiting.getLast().firstRead <= reads) {
-            waiting.add(new Waiters(reads + 1, new CompletableFuture<Boolean>().completeOnTimeout(false,
-                    PATIENCE_MILLIS, TimeUnit.MILLISECONDS)));
+            waiting.add(
+                    new Waiters(reads + 1, loop.after(MILLISECONDS.toNanos(PATIENCE_MILLIS)).thenApply(_ -> false)));
         }
         return waiting.getLast().confirmed;
     }
@@ -154,10 +163,8 @@ final class Revocations {
     void run() {
         if (closed) return;
         waiting.removeIf(waiters -> waiters.confirmed.isDone());
-        if (!waiting.isEmpty() || !askedAt.isWithin(RENEW_MILLIS)) read();
-        long tickNanos = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
-        // The node's other periodic work falls on the same moments, so the loop wakes once for all of it.
-        loop.schedule(this::run, tickNanos - Math.floorMod(System.nanoTime(), tickNanos), TimeUnit.NANOSECONDS);
+        if (!waiting.isEmpty() || !isWithin(askedAt, RENEW_MILLIS)) read();
+        loop.scheduleRound(MILLISECONDS.toNanos(TICK_MILLIS), this::run);
     }
 
     /** Asks the shards that answered last. After a read that gave no lease, it asks shard 0 and some others too. */
@@ -165,12 +172,12 @@ final class Revocations {
         int shards = gateway.shards();
         if (others.size() != shards - 1) {
             others = new ArrayList<>(IntStream.range(1, shards).boxed().toList());
-            Collections.shuffle(others);
+            Collections.shuffle(others, loop.random());
         }
         // Every list is read now and then, so that one that has missed a revocation is completed.
         if (reads % READS_PER_CHANGE == 0) Collections.rotate(others, -1);
         boolean widely = lastAnswered < reads || others.isEmpty();
-        Read read = new Read(++reads, Moment.now(), quorum(shards), new HashSet<>());
+        Read read = new Read(++reads, new Moment(loop.nanoTime(), loop.wallMicros()), quorum(shards), new HashSet<>());
         askedAt = read.began;
         List<Integer> asked = new ArrayList<>(
                 others.subList(0, Math.min(others.size(), (widely ? 2 : 1) * read.quorum)));

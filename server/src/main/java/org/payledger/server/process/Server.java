@@ -139,7 +139,8 @@ public final class Server implements AutoCloseable {
         var balancers = Balancers.of(registry);
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 () -> balancers.checked(isHealthy()), registry, clusterTime, config.apiKeyHash(),
-                config.webhookSecrets(), directory.apiKeys(), new FirstShardTrouble(first, maps, census)), routes));
+                config.webhookSecrets(), directory.apiKeys(), maps.current().genesis().shards(),
+                new FirstShardTrouble(first, maps, census)), routes));
         started.push(() -> awaitBalancers(balancers));
         started.push(() -> await(node.resign(), HAND_OVER_MILLIS));
         LOG.info("Node {} of payledger {} listens on {}", config.node(), Node.VERSION, config.httpListen());

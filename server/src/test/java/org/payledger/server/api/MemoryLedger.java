@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
@@ -52,6 +53,10 @@ public class MemoryLedger {
                 return origin.handle(number, access, frame);
             }
         };
+    }
+
+    int shards() {
+        return slots.shards();
     }
 
     /** Moves the clock forward. */

@@ -4,18 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import org.payledger.net.NettyLoops;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.auth.WebhookSigner;
 import org.payledger.server.http.HttpServer;
@@ -36,7 +34,7 @@ public final class TestNode implements AutoCloseable {
 
     final Routes routes;
 
-    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final NettyLoops loops = new NettyLoops(1, Duration.ZERO);
     private final ApiServer server;
     private final Wire wire;
 
@@ -47,10 +45,12 @@ public final class TestNode implements AutoCloseable {
     public TestNode(MemoryLedger ledger, Path directory, Routes routes) {
         this.routes = routes;
         server = ApiServer.start(new ApiServer.Options(
-                new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
+                new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops.forCallers(),
+                        loops.forCallers(),
                         NioServerSocketChannel.class, null, Limits.DEFAULT),
                 ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"),
+                ledger.shards(),
                 () -> CompletableFuture.completedFuture(TROUBLE)),
                 routes);
         wire = new Wire(server.address());
@@ -121,6 +121,6 @@ public final class TestNode implements AutoCloseable {
     public void close() {
         wire.close();
         server.close();
-        loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        loops.close();
     }
 }

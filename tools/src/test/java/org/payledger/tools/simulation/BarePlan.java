@@ -21,11 +21,11 @@ record BarePlan(Theme theme, LedgerRules rules, int shards, int spareShards, int
 
     /** What a run has besides its traffic and its faults. Consecutive seeds take these in turn. */
     enum Theme {
-        PLAIN, KEYS_EXPIRE, DATES_JUMP, CROWD, LONG_STOP, RESTORE, HOARD
+        PLAIN, KEYS_EXPIRE, DATES_JUMP, CROWD, LONG_STOP, RESTORE, API_KEYS, HOARD
     }
 
     private static final List<Theme> TURNS = List.of(Theme.PLAIN, Theme.KEYS_EXPIRE, Theme.DATES_JUMP, Theme.PLAIN,
-            Theme.RESTORE, Theme.KEYS_EXPIRE, Theme.PLAIN, Theme.LONG_STOP);
+            Theme.RESTORE, Theme.API_KEYS, Theme.PLAIN, Theme.LONG_STOP);
 
     static BarePlan draw(long seed, RandomGenerator random) {
         Theme theme = seed % 67 == 9

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.payledger.simulator.Scheduler;
+import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.simulation.BareShards.Weather;
 
@@ -13,6 +14,7 @@ import org.payledger.tools.simulation.BareShards.Weather;
 final class BareRun {
     private static final long YEAR_MICROS = Duration.ofDays(365).toNanos() / 1000;
 
+    private final Simulation simulation;
     private final Scheduler scheduler;
     private final Diary diary;
     private final RandomGenerator random;
@@ -21,8 +23,9 @@ final class BareRun {
     private final Traffic traffic;
     private final Sequels sequels;
 
-    private BareRun(long seed, Scheduler scheduler, Diary diary) {
-        this.scheduler = scheduler;
+    private BareRun(long seed, Simulation simulation, Diary diary) {
+        this.simulation = simulation;
+        scheduler = simulation.scheduler();
         this.diary = diary;
         random = scheduler.random().split();
         plan = BarePlan.draw(seed, random);
@@ -34,8 +37,9 @@ final class BareRun {
 
     /** Throws an {@link AssertionError} that names the seed if anything is wrong. */
     static Run.Result of(long seed, Consumer<String> log, Consumer<History> evidence) {
-        var scheduler = new Scheduler(seed);
-        return Diary.keep(seed, scheduler, log, diary -> new BareRun(seed, scheduler, diary).play(evidence));
+        var simulation = new Simulation(seed);
+        return Diary.keep(seed, simulation.scheduler(), log,
+                diary -> new BareRun(seed, simulation, diary).play(evidence));
     }
 
     static Run.Result of(long seed) {
@@ -50,6 +54,8 @@ final class BareRun {
             traffic.probe();
             if (plan.theme() == BarePlan.Theme.KEYS_EXPIRE) outliveKeys();
             if (plan.theme() == BarePlan.Theme.LONG_STOP) sequels.stopWithHoldsOpen();
+            if (plan.theme() == BarePlan.Theme.API_KEYS)
+                new KeyHolders(simulation, ledger, traffic.callers.recorder).play();
             calm(Duration.ofSeconds(1));
             history = traffic.readEverything();
         } finally {

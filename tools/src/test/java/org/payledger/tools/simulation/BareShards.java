@@ -95,10 +95,10 @@ final class BareShards implements SimulatedLedger {
         }
     }
 
+    final BarePlan plan;
     final List<BareShard> shards = new ArrayList<>();
     Weather weather = Weather.CALM;
 
-    private final BarePlan plan;
     private final Scheduler scheduler;
     private final Diary diary;
     private final RandomGenerator random;
@@ -133,6 +133,14 @@ final class BareShards implements SimulatedLedger {
 
     Gateway anyGateway() {
         return nodes.get(random.nextInt(NODES)).gateway;
+    }
+
+    ShardPort newPort() {
+        return new Node();
+    }
+
+    SlotMap map() {
+        return map;
     }
 
     void crashNode() {

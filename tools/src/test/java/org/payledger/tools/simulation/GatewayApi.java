@@ -203,7 +203,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                 new TreeMap<>(Map.of("code", code, "subject", refusal.subject())));
     }
 
-    private static Reply reply(int status, boolean replayed, Object body) {
+    static Reply reply(int status, boolean replayed, Object body) {
         return new Reply(status, replayed, JSON.writeValueAsBytes(body));
     }
 }
