@@ -49,6 +49,40 @@ final class Calls {
         }
     }
 
+    /**
+     * What a call comes to. Its usual reply decides that at once, so that nothing else is in flight meanwhile. Any other
+     * reply goes on with futures.
+     */
+    abstract static class Result<T> extends CompletableFuture<T> implements Receiver {
+        abstract boolean isUsual(Reply reply);
+
+        abstract T of(Reply usual);
+
+        /** @param first is complete already, and makes a failure of whatever its dependents throw */
+        abstract CompletableFuture<T> goOn(CompletableFuture<Reply> first);
+
+        @Override
+        public final void receive(ReplyReader.Kind kind, ReplyReader replies) {
+            Reply reply = replies.reply();
+            if (isUsual(reply)) {
+                complete(of(reply));
+                return;
+            }
+            goOn(completedFuture(reply)).whenComplete((later, failure) -> {
+                if (failure == null) {
+                    complete(later);
+                } else {
+                    fail(failure);
+                }
+            });
+        }
+
+        @Override
+        public final void fail(Throwable failure) {
+            completeExceptionally(failure);
+        }
+    }
+
     /** The frame that is being filled for one shard. To add a call, write it to {@link #frame} and then {@link #await}. */
     final class Outbox {
         private final int shard;
@@ -75,12 +109,10 @@ final class Calls {
             if (waiting.size() == MAX_FRAME_CALLS || frame.size() >= MAX_FRAME_BYTES) send();
         }
 
-        private <T> CompletableFuture<Reply> add(Codec<T> codec, T call, boolean alone) {
+        private <C, R extends Receiver> R add(Codec<C> codec, C call, R receiver) {
             codec.write(frame(), call);
-            FutureReply reply = new FutureReply();
-            await(reply);
-            if (alone) send();
-            return reply;
+            await(receiver);
+            return receiver;
         }
 
         private void send() {
@@ -128,16 +160,27 @@ final class Calls {
 
     /** Sends a command that begins a request. */
     CompletableFuture<Reply> start(int shard, Command command) {
-        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, false);
+        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, new FutureReply());
+    }
+
+    <T> CompletableFuture<T> start(int shard, Command command, Result<T> result) {
+        return outbox(shard, ShardPort.Access.START).add(Frames.COMMANDS, command, result);
+    }
+
+    /** Sends a small query about the present. */
+    <T> CompletableFuture<T> read(int shard, Query query, Result<T> result) {
+        return outbox(shard, ShardPort.Access.READ).add(Frames.QUERIES, query, result);
     }
 
     CompletableFuture<Reply> write(int shard, Command command) {
-        return outbox(shard, ShardPort.Access.FINISH).add(Frames.COMMANDS, command, false);
+        return outbox(shard, ShardPort.Access.FINISH).add(Frames.COMMANDS, command, new FutureReply());
     }
 
     /** A query's time must not be beyond {@link #clock}, since a shard that is behind it is moved up to that. */
     CompletableFuture<Reply> read(int shard, Query query) {
-        CompletableFuture<Reply> reply = outbox(shard, ShardPort.Access.READ).add(Frames.QUERIES, query, query.bulky());
+        Outbox outbox = outbox(shard, ShardPort.Access.READ);
+        CompletableFuture<Reply> reply = outbox.add(Frames.QUERIES, query, new FutureReply());
+        if (query.bulky()) outbox.send();
         return query.asOf() == 0
                 ? reply
                 : reply.thenCompose(first -> first instanceof Reply.Behind

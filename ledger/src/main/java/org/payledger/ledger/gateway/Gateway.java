@@ -108,11 +108,7 @@ public final class Gateway {
     }
 
     public CompletableFuture<Outcome<AccountDefinition>> createAccount(AccountDefinition definition) {
-        return errands.run(aids -> calls.atOwner(SlotMap.slotOf(definition.id()),
-                shard -> calls.start(shard, new Command.Create(definition, aids))))
-                .thenApply(reply -> reply instanceof Reply.Created(boolean replayed)
-                        ? new Outcome.Applied<>(definition, replayed)
-                        : new Outcome.Refused<>(((Reply.Refused) reply).refusal(), false));
+        return new Creation(calls, errands, definition).start();
     }
 
     /** Executes an order at most once for its key. A replay gives the same transaction or refusal. */

@@ -29,9 +29,27 @@ final class LostIds {
 
     /** The transaction that an id names, or the one that has taken its place. */
     CompletableFuture<Optional<Tracked>> find(TransactionId id) {
-        return locate(id)
-                .thenApply(
-                        reply -> reply instanceof Reply.Found(Tracked found) ? Optional.of(found) : Optional.empty());
+        if (!isReachable(id)) return locate(id).thenApply(LostIds::found);
+        return calls.read(id.shard(), new Query.Find(id), new Calls.Result<>() {
+            @Override
+            boolean isUsual(Reply reply) {
+                return reply instanceof Reply.Found;
+            }
+
+            @Override
+            Optional<Tracked> of(Reply usual) {
+                return found(usual);
+            }
+
+            @Override
+            CompletableFuture<Optional<Tracked>> goOn(CompletableFuture<Reply> first) {
+                return locate(id, first).thenApply(LostIds::found);
+            }
+        });
+    }
+
+    private static Optional<Tracked> found(Reply reply) {
+        return reply instanceof Reply.Found(Tracked found) ? Optional.of(found) : Optional.empty();
     }
 
     /**
@@ -59,7 +77,11 @@ final class LostIds {
     }
 
     private CompletableFuture<Reply> locate(TransactionId id) {
-        CompletableFuture<Reply> found = calls.read(id.shard(), new Query.Find(id));
+        return locate(id, calls.read(id.shard(), new Query.Find(id)));
+    }
+
+    /** @param found the reply of the shard that the id names */
+    private CompletableFuture<Reply> locate(TransactionId id, CompletableFuture<Reply> found) {
         if (id.keyPrefix() == KeyHash.NO_PREFIX) return found;
         // A shard that is not in this gateway's map was lost too, or else the map is out of date.
         CompletableFuture<Reply> direct = isReachable(id)

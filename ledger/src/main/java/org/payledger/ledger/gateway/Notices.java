@@ -16,6 +16,7 @@ import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.ParkedPage;
@@ -43,12 +44,10 @@ final class Notices {
     }
 
     CompletableFuture<Delivery> deliver(TransactionId payment, Notice notice, BooleanSupplier wanted) {
-        CompletableFuture<Reply> first = lostIds.isReachable(payment)
-                ? send(payment, notice, wanted)
-                : completedFuture(new Reply.Lost());
-        return first.thenCompose(reply -> reply instanceof Reply.Lost
-                ? lostIds.replacement(payment).thenCompose(replacement -> send(replacement, notice, wanted))
-                : completedFuture(reply)).thenApply(Notices::delivery);
+        Sending sending = new Sending(payment, notice, wanted);
+        return lostIds.isReachable(payment)
+                ? calls.start(payment.shard(), new Command.Deliver(payment, notice, List.of()), sending)
+                : sending.goOn(completedFuture(new Reply.Lost()));
     }
 
     CompletableFuture<Delivery> deliverByKey(String key, Notice notice, long listed, BooleanSupplier wanted) {
@@ -128,13 +127,6 @@ final class Notices {
         return offset -> calls.read(holder, new Query.ParkedNotices(key, false, offset));
     }
 
-    private CompletableFuture<Reply> send(TransactionId payment, Notice notice, BooleanSupplier wanted) {
-        return errands.run(aids -> {
-            Command command = new Command.Deliver(payment, notice, aids);
-            return aids.isEmpty() ? calls.start(payment.shard(), command) : calls.write(payment.shard(), command);
-        }, wanted);
-    }
-
     /** The slot may be on the very shard that executes the key, which then has the notices already. */
     private CompletableFuture<Boolean> handOver(KeyHash key, Reply.Claimed claim,
             IntFunction<CompletableFuture<Reply>> read) {
@@ -164,6 +156,45 @@ final class Notices {
             case Reply.Absent _ -> Delivery.UNKNOWN_PAYMENT;
             default -> throw KeyedRequests.expiring();
         };
+    }
+
+    /** A notice on its way to a payment that it names by id. */
+    private final class Sending extends Calls.Result<Delivery> {
+        private final TransactionId payment;
+        private final Notice notice;
+        private final BooleanSupplier wanted;
+
+        Sending(TransactionId payment, Notice notice, BooleanSupplier wanted) {
+            this.payment = payment;
+            this.notice = notice;
+            this.wanted = wanted;
+        }
+
+        @Override
+        boolean isUsual(Reply reply) {
+            return reply instanceof Reply.Ok;
+        }
+
+        @Override
+        Delivery of(Reply usual) {
+            return Delivery.APPLIED;
+        }
+
+        @Override
+        CompletableFuture<Delivery> goOn(CompletableFuture<Reply> first) {
+            return errands.finish(first, to(payment), wanted)
+                    .thenCompose(reply -> reply instanceof Reply.Lost
+                            ? lostIds.replacement(payment).thenCompose(found -> errands.run(to(found), wanted))
+                            : completedFuture(reply))
+                    .thenApply(Notices::delivery);
+        }
+
+        private Function<List<Aid>, CompletableFuture<Reply>> to(TransactionId id) {
+            return aids -> {
+                Command command = new Command.Deliver(id, notice, aids);
+                return aids.isEmpty() ? calls.start(id.shard(), command) : calls.write(id.shard(), command);
+            };
+        }
     }
 
     /** Copies one key's notices page by page, and then lets their holder forget them. */
