@@ -1,21 +1,30 @@
 package org.payledger.server.api;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.payledger.ledger.gateway.AccountView;
 import org.payledger.ledger.gateway.Balance;
 import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Ids;
 import org.payledger.server.http.Handler;
+import org.payledger.server.http.JsonWriter;
+import org.payledger.server.http.JsonWriter.Name;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
-import tools.jackson.core.JsonGenerator;
 
 /** Reads of one account. */
 final class AccountRoutes {
+    private static final Name KIND = new Name("kind");
+    private static final Name CREDIT_LIMIT = new Name("credit_limit");
+    private static final Name SUB_ACCOUNTS = new Name("sub_accounts");
+    private static final List<String> KINDS = Stream.of(AccountKind.values()).map(Documents::word).toList();
+
     private AccountRoutes() {}
 
     static void addTo(Routes routes) {
@@ -25,16 +34,10 @@ final class AccountRoutes {
     }
 
     /** The account as it was when created. A repeat must get the same bytes, so this has no amounts as text. */
-    static void writeNew(JsonGenerator json, AccountDefinition account) {
+    static void writeNew(JsonWriter json, AccountDefinition account) {
         BigInteger balance = BigInteger.valueOf(account.openingBalance());
-        begin(json, account, balance, 1).writeNumberProperty("held", 0).writeNumberProperty("owed", 0)
-                .writeNumberProperty("available", account.openingBalance() + account.creditLimit()).writeEndObject();
-    }
-
-    /** Writes a balance as a number, and as a string for callers whose parser would round that to a double. */
-    static void exactAndText(JsonGenerator json, String name, BigInteger value) {
-        Documents.exact(json, name, value);
-        json.writeStringProperty(name + "_text", value.toString());
+        begin(json, account, balance, 1).field("held", 0).field("owed", 0)
+                .field("available", account.openingBalance() + account.creditLimit()).endObject();
     }
 
     private static Handler ifNamed(Handler handler) {
@@ -49,14 +52,20 @@ final class AccountRoutes {
     private static CompletableFuture<Response> account(Request request) {
         Long asOf = Times.parse(request.query("as_of"), "as_of");
         if (asOf != null) return accountAsOf(request, asOf);
-        return view(request).thenApply(view -> Response.json(200, json -> {
-            begin(json, view.definition(), view.balance(), view.subAccounts())
-                    .writeStringProperty("balance_text", view.balance().toString());
-            exactAndText(json, "held", view.held());
-            exactAndText(json, "owed", view.owed());
-            exactAndText(json, "available", view.available());
-            json.writeEndObject();
-        }));
+        String id = request.parameter();
+        return request.gateway().account(id).thenApply(found -> {
+            AccountView view = found.orElseThrow(() -> Refusals.noAccount(id));
+            return Response.json(200, json -> write(json, view));
+        });
+    }
+
+    private static void write(JsonWriter json, AccountView view) {
+        begin(json, view.definition(), view.balance(), view.subAccounts()).name(Sum.BALANCE.text)
+                .digits(view.balance());
+        Sum.HELD.write(json, view.held());
+        Sum.OWED.write(json, view.owed());
+        Sum.AVAILABLE.write(json, view.available());
+        json.endObject();
     }
 
     private static CompletableFuture<Response> accountAsOf(Request request, long asOf) {
@@ -64,19 +73,17 @@ final class AccountRoutes {
         return request.gateway().balanceAt(id, asOf).thenCombine(view(request), (found, view) -> {
             Balance past = found.orElseThrow(() -> Refusals.noAccount(id));
             return Response.json(200, json -> begin(json, view.definition(), past.balance(), view.subAccounts())
-                    .writeStringProperty("balance_text", past.balance().toString())
-                    .writeStringProperty("as_of", Times.format(asOf)).writeEndObject());
+                    .field("balance_text", past.balance().toString())
+                    .field("as_of", Times.format(asOf)).endObject());
         });
     }
 
-    private static JsonGenerator begin(JsonGenerator json, AccountDefinition account, BigInteger balance, int parts) {
-        json.writeStartObject();
-        json.writeStringProperty("id", account.id());
-        json.writeStringProperty("kind", Documents.word(account.kind()));
-        json.writeStringProperty("currency", account.currency());
-        Documents.exact(json, "balance", balance);
-        return json.writeNumberProperty("credit_limit", account.creditLimit())
-                .writeNumberProperty("sub_accounts", parts);
+    private static JsonWriter begin(JsonWriter json, AccountDefinition account, BigInteger balance, int parts) {
+        json.startObject().name(Documents.ID).value(account.id());
+        json.name(KIND).value(KINDS.get(account.kind().ordinal()));
+        json.name(Documents.CURRENCY).value(account.currency());
+        json.name(Sum.BALANCE.number).value(balance);
+        return json.name(CREDIT_LIMIT).value(account.creditLimit()).name(SUB_ACCOUNTS).value(parts);
     }
 
     private static CompletableFuture<Response> subAccounts(Request request) {
@@ -84,10 +91,10 @@ final class AccountRoutes {
         String id = request.parameter();
         return request.gateway().subAccounts(id).thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(id)))
                 .thenApply(parts -> Documents.list(parts, (json, part) -> {
-                    json.writeStartObject().writeNumberProperty("shard", part.shard());
-                    exactAndText(json, "balance", part.balance());
-                    exactAndText(json, "rights", part.rights());
-                    json.writeEndObject();
+                    json.startObject().field("shard", part.shard());
+                    Sum.BALANCE.write(json, part.balance());
+                    Sum.RIGHTS.write(json, part.rights());
+                    json.endObject();
                 }));
     }
 
@@ -100,11 +107,11 @@ final class AccountRoutes {
                 .statement(id, Times.parse(query, "from"), Times.parse(query, "to"), paging.cursor(), paging.limit())
                 .thenApply(found -> found.orElseThrow(() -> Refusals.noAccount(id)))
                 .thenApply(statement -> Response.json(200, json -> {
-                    Paging.write(json.writeStartObject(), statement.page(),
+                    Paging.write(json.startObject(), statement.page(),
                             (out, row) -> Documents.statementRow(out, ids, row, id));
-                    exactAndText(json, "opening_balance", statement.opening());
-                    exactAndText(json, "closing_balance", statement.closing());
-                    json.writeStringProperty("as_of", Times.format(statement.asOf())).writeEndObject();
+                    Sum.OPENING_BALANCE.write(json, statement.opening());
+                    Sum.CLOSING_BALANCE.write(json, statement.closing());
+                    json.field("as_of", Times.format(statement.asOf())).endObject();
                 }));
     }
 }

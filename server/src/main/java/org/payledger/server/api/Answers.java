@@ -1,7 +1,7 @@
 package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 
@@ -9,8 +9,9 @@ import org.payledger.server.http.Response;
 abstract class Answers extends CompletableFuture<Response> {
     final Request request;
     final Preference preference;
-    /** Whether the request's latency counts as that of a payment. */
-    boolean hasPayments;
+    /** Where the request's latency is counted, if it has payments. */
+    @Nullable
+    Traffic timed;
 
     Answers(Request request, Preference preference) {
         this.request = request;
@@ -22,23 +23,15 @@ abstract class Answers extends CompletableFuture<Response> {
         return new Answers(request, preference) {
             @Override
             void set(int item, Answer answer) {
-                respond(answer::response);
+                respond(answer.response());
             }
         };
     }
 
     abstract void set(int item, Answer answer);
 
-    void setLater(int item, CompletableFuture<Answer> later) {
-        later.whenComplete((answer, failure) -> set(item, failure == null ? answer : Answer.of(failure)));
-    }
-
-    /** This is reached while a frame of replies is read, so a failure must not get out and harm the frame's other calls. */
-    final void respond(Supplier<Response> response) {
-        try {
-            complete(preference.mark(response.get()));
-        } catch (RuntimeException failure) {
-            completeExceptionally(failure);
-        }
+    final void respond(Response response) {
+        if (timed != null) timed.time(request.startNanos());
+        complete(preference.mark(response));
     }
 }

@@ -102,7 +102,7 @@ public final class ApiServer implements AutoCloseable {
     private static CompletableFuture<Response> health(boolean ready) {
         if (!ready) throw Problem.unavailable("this node has not caught up, or cannot reach a quorum");
         return Response
-                .json(200, json -> json.writeStartObject().writeStringProperty("status", "ready").writeEndObject())
+                .json(200, json -> json.startObject().field("status", "ready").endObject())
                 .now();
     }
 

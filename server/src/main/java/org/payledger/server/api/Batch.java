@@ -3,13 +3,12 @@ package org.payledger.server.api;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.JsonWriter;
+import org.payledger.server.http.JsonWriter.Name;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.io.SerializedString;
 
 /** A request of many items. One that is invalid or fails gets its own answer, and leaves the rest alone. */
 final class Batch extends Answers {
@@ -23,9 +22,9 @@ final class Batch extends Answers {
     private static final int QUICKLY_PARSED_BYTES = 512 << 10;
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int ITEMS_PER_LOOK = 32;
-    private static final SerializedString STATUS = new SerializedString("status");
-    private static final SerializedString REPLAYED = new SerializedString("replayed");
-    private static final SerializedString BODY = new SerializedString("body");
+    private static final Name STATUS = new Name("status");
+    private static final Name REPLAYED = new Name("replayed");
+    private static final Name BODY = new Name("body");
 
     private Answer[] answers = {};
     private int missing;
@@ -37,14 +36,17 @@ final class Batch extends Answers {
     /**
      * Starts every item, without waiting for any.
      *
-     * @param read gives the body's fields; for a large body it runs away from the event loop
+     * @param check throws if the body may not be read; for a large one, both are done away from the event loop
      */
-    static Batch start(Request request, Preference preference, Supplier<Fields> read, String field, Starter starter) {
+    static Batch start(Request request, Preference preference, Runnable check, String field, Starter starter) {
         Batch batch = new Batch(request, preference);
         if (request.bodyLength() <= QUICKLY_PARSED_BYTES) {
-            batch.startAll(read.get(), field, starter);
+            check.run();
+            batch.startAll(request.fields(field), field, starter);
         } else {
-            CompletableFuture.supplyAsync(read, Thread::startVirtualThread)
+            byte[] text = request.body();
+            CompletableFuture.runAsync(check, Thread::startVirtualThread)
+                    .thenApplyAsync(_ -> Fields.parse(text).only(field), Thread::startVirtualThread)
                     .thenAcceptAsync(body -> batch.startAll(body, field, starter), request.eventLoop())
                     .exceptionally(failure -> {
                         batch.completeExceptionally(failure);
@@ -88,17 +90,17 @@ final class Batch extends Answers {
     }
 
     private void respond() {
-        respond(() -> Response.json(200, this::write));
+        respond(Response.json(200, this::write));
     }
 
-    private void write(JsonGenerator json) {
-        json.writeStartObject().writeArrayPropertyStart("results");
+    private void write(JsonWriter json) {
+        json.startObject().name("results").startArray();
         for (Answer answer : answers) {
-            json.writeStartObject().writeName(STATUS).writeNumber(answer.status()).writeName(REPLAYED)
-                    .writeBoolean(answer.replayed()).writeName(BODY);
+            json.startObject().name(STATUS).value(answer.status()).name(REPLAYED)
+                    .value(answer.replayed()).name(BODY);
             answer.body().write(json);
-            json.writeEndObject();
+            json.endObject();
         }
-        json.writeEndArray().writeEndObject();
+        json.endArray().endObject();
     }
 }

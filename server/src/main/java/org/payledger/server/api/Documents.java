@@ -1,6 +1,5 @@
 package org.payledger.server.api;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -20,28 +19,28 @@ import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.server.http.JsonWriter;
+import org.payledger.server.http.JsonWriter.Name;
 import org.payledger.server.http.Response;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.io.SerializedString;
 
 /** Writes journal records as the API's documents. */
 final class Documents {
     // The names in a payment, encoded once.
-    private static final SerializedString ID = new SerializedString("id");
-    private static final SerializedString STATUS = new SerializedString("status");
-    private static final SerializedString CUSTOMER = new SerializedString("customer");
-    private static final SerializedString MERCHANT = new SerializedString("merchant");
-    private static final SerializedString AMOUNT = new SerializedString("amount");
-    private static final SerializedString FEE = new SerializedString("fee");
-    private static final SerializedString CURRENCY = new SerializedString("currency");
-    private static final SerializedString METADATA = new SerializedString("metadata");
-    private static final SerializedString CREATED = new SerializedString("created");
-    private static final SerializedString AMOUNT_REFUNDED = new SerializedString("amount_refunded");
-    private static final SerializedString AMOUNT_DISPUTED = new SerializedString("amount_disputed");
-    private static final SerializedString REFUNDS = new SerializedString("refunds");
-    private static final SerializedString DISPUTES = new SerializedString("disputes");
-    private static final SerializedString ENTRIES = new SerializedString("entries");
-    private static final SerializedString ACCOUNT = new SerializedString("account");
+    static final Name ID = new Name("id");
+    private static final Name STATUS = new Name("status");
+    private static final Name CUSTOMER = new Name("customer");
+    private static final Name MERCHANT = new Name("merchant");
+    private static final Name AMOUNT = new Name("amount");
+    private static final Name FEE = new Name("fee");
+    static final Name CURRENCY = new Name("currency");
+    private static final Name METADATA = new Name("metadata");
+    private static final Name CREATED = new Name("created");
+    private static final Name AMOUNT_REFUNDED = new Name("amount_refunded");
+    private static final Name AMOUNT_DISPUTED = new Name("amount_disputed");
+    private static final Name REFUNDS = new Name("refunds");
+    private static final Name DISPUTES = new Name("disputes");
+    private static final Name ENTRIES = new Name("entries");
+    private static final Name ACCOUNT = new Name("account");
 
     private Documents() {}
 
@@ -51,22 +50,22 @@ final class Documents {
     }
 
     /** A list that needs no paging. */
-    static <T> Response list(List<T> rows, BiConsumer<JsonGenerator, T> writer) {
+    static <T> Response list(List<T> rows, BiConsumer<JsonWriter, T> writer) {
         return Response.json(200, json -> {
-            data(json.writeStartObject(), rows, writer);
-            json.writeEndObject();
+            data(json.startObject(), rows, writer);
+            json.endObject();
         });
     }
 
     /** Writes {@code data} into an open object. */
-    static <T> void data(JsonGenerator json, List<T> rows, BiConsumer<JsonGenerator, T> writer) {
-        json.writeArrayPropertyStart("data");
+    static <T> void data(JsonWriter json, List<T> rows, BiConsumer<JsonWriter, T> writer) {
+        json.name("data").startArray();
         rows.forEach(row -> writer.accept(json, row));
-        json.writeEndArray();
+        json.endArray();
     }
 
     /** What a keyed request made, as it was at that moment. */
-    static void created(JsonGenerator json, Ids ids, Recorded recorded) {
+    static void created(JsonWriter json, Ids ids, Recorded recorded) {
         switch (recorded.cause()) {
             case Cause.Payment _ -> payment(json, ids, recorded, PaymentView.NONE);
             case Cause.Transfer _ -> transfer(json, ids, recorded);
@@ -87,116 +86,116 @@ final class Documents {
         };
     }
 
-    static void minimal(JsonGenerator json, String id) {
-        json.writeStartObject().writeName(ID).writeString(id).writeEndObject();
+    static void minimal(JsonWriter json, String id) {
+        json.startObject().name(ID).value(id).endObject();
     }
 
-    static void minimal(JsonGenerator json, Ids ids, Receipt receipt) {
-        startPayment(json, ids, receipt.id()).writeEndObject();
+    static void minimal(JsonWriter json, Ids ids, Receipt receipt) {
+        startPayment(json, ids, receipt.id()).endObject();
     }
 
-    static void payment(JsonGenerator json, Ids ids, Recorded recorded, PaymentView view) {
+    static void payment(JsonWriter json, Ids ids, Recorded recorded, PaymentView view) {
         endPayment(startPayment(json, ids, recorded.id()), recorded.time(), PaymentTerms.of(recorded),
                 metadataOf(recorded.cause()), view);
     }
 
     /** The same bytes as {@link #created} writes from the payment's record. */
-    static void payment(JsonGenerator json, Ids ids, Receipt receipt) {
+    static void payment(JsonWriter json, Ids ids, Receipt receipt) {
         Order.Payment order = receipt.payment();
         endPayment(startPayment(json, ids, receipt.id()), receipt.time(), PaymentTerms.of(order), order.metadata(),
                 PaymentView.NONE);
     }
 
-    private static JsonGenerator startPayment(JsonGenerator json, Ids ids, TransactionId id) {
+    private static JsonWriter startPayment(JsonWriter json, Ids ids, TransactionId id) {
         byte[] text = ids.ascii(Ids.PAYMENT, id);
-        return json.writeStartObject().writeName(ID).writeRawUTF8String(text, 0, text.length);
+        return json.startObject().name(ID).ascii(text);
     }
 
-    private static void endPayment(JsonGenerator json, long time, PaymentTerms terms, Metadata metadata,
+    private static void endPayment(JsonWriter json, long time, PaymentTerms terms, Metadata metadata,
             PaymentView view) {
         PaymentTotals totals = view.totals();
-        json.writeName(STATUS).writeString(switch (totals.status()) {
+        json.name(STATUS).value(switch (totals.status()) {
             case PENDING -> "pending";
             case FAILED -> "failed";
             case SUCCEEDED -> "succeeded";
         });
-        json.writeName(CUSTOMER).writeString(terms.customer());
-        json.writeName(MERCHANT).writeString(terms.merchant());
-        json.writeName(AMOUNT).writeNumber(terms.amount());
-        json.writeName(FEE).writeNumber(terms.fee());
-        json.writeName(CURRENCY).writeString(terms.currency());
+        json.name(CUSTOMER).value(terms.customer());
+        json.name(MERCHANT).value(terms.merchant());
+        json.name(AMOUNT).value(terms.amount());
+        json.name(FEE).value(terms.fee());
+        json.name(CURRENCY).value(terms.currency());
         metadata(json, metadata);
-        json.writeName(CREATED).writeString(Times.format(time));
-        json.writeName(AMOUNT_REFUNDED).writeNumber(terms.capped(totals.deductions().refunded()));
-        json.writeName(AMOUNT_DISPUTED).writeNumber(terms.capped(totals.deductions().disputed()));
+        json.name(CREATED).ascii(Times.ascii(time));
+        json.name(AMOUNT_REFUNDED).value(terms.capped(totals.deductions().refunded()));
+        json.name(AMOUNT_DISPUTED).value(terms.capped(totals.deductions().disputed()));
         FactDocuments.binding(json, terms, view);
-        FactDocuments.lines(json.writeName(REFUNDS), view, true);
-        FactDocuments.lines(json.writeName(DISPUTES), view, false);
-        json.writeName(ENTRIES).writeStartArray();
+        FactDocuments.lines(json.name(REFUNDS), view, true);
+        FactDocuments.lines(json.name(DISPUTES), view, false);
+        json.name(ENTRIES).startArray();
         for (Leg leg : terms.legs(terms.shares(totals))) {
-            entry(json, leg.account(), leg.amount()).writeEndObject();
+            entry(json, leg.account(), leg.amount()).endObject();
         }
-        json.writeEndArray().writeEndObject();
+        json.endArray().endObject();
     }
 
-    static void transfer(JsonGenerator json, Ids ids, Recorded recorded) {
+    static void transfer(JsonWriter json, Ids ids, Recorded recorded) {
         Entry to = recorded.entries().get(1);
-        json.writeStartObject();
-        json.writeName(ID).writeString(ids.format(recorded));
-        json.writeStringProperty("from", recorded.entries().getFirst().account());
-        json.writeStringProperty("to", to.account());
-        json.writeName(AMOUNT).writeNumber(to.amount());
-        json.writeName(CURRENCY).writeString(to.currency());
+        json.startObject();
+        json.name(ID).value(ids.format(recorded));
+        json.field("from", recorded.entries().getFirst().account());
+        json.field("to", to.account());
+        json.name(AMOUNT).value(to.amount());
+        json.name(CURRENCY).value(to.currency());
         metadata(json, metadataOf(recorded.cause()));
-        json.writeName(CREATED).writeString(Times.format(recorded.time()));
-        json.writeName(ENTRIES).writeStartArray();
-        recorded.entries().forEach(entry -> entry(json, entry.account(), entry.amount()).writeEndObject());
-        json.writeEndArray().writeEndObject();
+        json.name(CREATED).value(Times.format(recorded.time()));
+        json.name(ENTRIES).startArray();
+        recorded.entries().forEach(entry -> entry(json, entry.account(), entry.amount()).endObject());
+        json.endArray().endObject();
     }
 
-    private static void refund(JsonGenerator json, Ids ids, Recorded recorded, Cause.Refund refund) {
-        json.writeStartObject();
-        json.writeName(ID).writeString(refund.refund());
-        json.writeStringProperty("payment", paymentOf(ids, recorded));
-        json.writeName(AMOUNT).writeNumber(refund.amount());
+    private static void refund(JsonWriter json, Ids ids, Recorded recorded, Cause.Refund refund) {
+        json.startObject();
+        json.name(ID).value(refund.refund());
+        json.field("payment", paymentOf(ids, recorded));
+        json.name(AMOUNT).value(refund.amount());
         metadata(json, refund.metadata());
-        json.writeStringProperty("transaction", ids.format(recorded));
-        json.writeName(CREATED).writeString(Times.format(recorded.time()));
-        json.writeEndObject();
+        json.field("transaction", ids.format(recorded));
+        json.name(CREATED).value(Times.format(recorded.time()));
+        json.endObject();
     }
 
-    static void hold(JsonGenerator json, Ids ids, TransactionId id, long created, Cause.Hold terms,
+    static void hold(JsonWriter json, Ids ids, TransactionId id, long created, Cause.Hold terms,
             @Nullable Sequel sequel) {
-        json.writeStartObject();
-        json.writeName(ID).writeString(ids.format(Ids.HOLD, id));
-        json.writeName(STATUS).writeString(switch (sequel) {
+        json.startObject();
+        json.name(ID).value(ids.format(Ids.HOLD, id));
+        json.name(STATUS).value(switch (sequel) {
             case Sequel.Captured _ -> "captured";
             case Sequel.Released released -> released.expired() ? "expired" : "voided";
             case null, default -> "open";
         });
-        json.writeName(CUSTOMER).writeString(terms.customer());
-        json.writeName(MERCHANT).writeString(terms.merchant());
-        json.writeName(AMOUNT).writeNumber(terms.amount());
-        json.writeName(CURRENCY).writeString(terms.currency());
+        json.name(CUSTOMER).value(terms.customer());
+        json.name(MERCHANT).value(terms.merchant());
+        json.name(AMOUNT).value(terms.amount());
+        json.name(CURRENCY).value(terms.currency());
         metadata(json, terms.metadata());
-        json.writeStringProperty("expires", Times.format(terms.expires()));
-        json.writeName(CREATED).writeString(Times.format(created));
+        json.field("expires", Times.format(terms.expires()));
+        json.name(CREATED).value(Times.format(created));
         if (sequel instanceof Sequel.Captured captured) {
-            json.writeStringProperty("payment", ids.format(Ids.PAYMENT, captured.payment()));
+            json.field("payment", ids.format(Ids.PAYMENT, captured.payment()));
         }
-        json.writeEndObject();
+        json.endObject();
     }
 
-    static void transaction(JsonGenerator json, Ids ids, Recorded recorded) {
-        json.writeStartObject();
-        json.writeName(ID).writeString(ids.format(recorded));
+    static void transaction(JsonWriter json, Ids ids, Recorded recorded) {
+        json.startObject();
+        json.name(ID).value(ids.format(recorded));
         summary(json, ids, recorded);
-        json.writeName(ENTRIES).writeStartArray();
+        json.name(ENTRIES).startArray();
         for (Entry entry : recorded.entries()) {
-            entry(json, entry.account(), entry.amount()).writeName(CURRENCY).writeString(entry.currency())
-                    .writeEndObject();
+            entry(json, entry.account(), entry.amount()).name(CURRENCY).value(entry.currency())
+                    .endObject();
         }
-        json.writeEndArray();
+        json.endArray();
         Metadata metadata = metadataOf(recorded.cause());
         if (!metadata.labels().isEmpty()) metadata(json, metadata);
         switch (recorded.cause()) {
@@ -205,41 +204,32 @@ final class Documents {
             case Cause.Refund refund ->
                 FactDocuments.notice(json,
                         Notice.of(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount())));
-            case Cause.Hold _ -> json.writeStringProperty("hold", ids.format(recorded));
+            case Cause.Hold _ -> json.field("hold", ids.format(recorded));
             case Cause.HoldEnd end ->
-                json.writeStringProperty("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
+                json.field("hold", ids.format(Ids.HOLD, recorded.resolve(end.hold())));
             case Cause.Payment(Metadata _, Cause.Earlier hold) when hold != null ->
-                json.writeStringProperty("hold", ids.format(Ids.HOLD, recorded.resolve(hold)));
+                json.field("hold", ids.format(Ids.HOLD, recorded.resolve(hold)));
             case Cause.Reversal reversal ->
-                json.writeStringProperty("reverses",
+                json.field("reverses",
                         ids.format(reversal.ofTransfer() ? Ids.TRANSFER : Ids.OTHER,
                                 recorded.resolve(reversal.reverses())));
             default -> {
             }
         }
-        json.writeEndObject();
+        json.endObject();
     }
 
     /** A statement's row. */
-    static void statementRow(JsonGenerator json, Ids ids, Recorded recorded, String account) {
-        json.writeStartObject();
-        json.writeStringProperty("transaction", ids.format(recorded));
-        json.writeName(AMOUNT).writeNumber(recorded.transaction().entryOf(account).amount());
+    static void statementRow(JsonWriter json, Ids ids, Recorded recorded, String account) {
+        json.startObject();
+        json.field("transaction", ids.format(recorded));
+        json.name(AMOUNT).value(recorded.transaction().entryOf(account).amount());
         summary(json, ids, recorded);
-        json.writeEndObject();
+        json.endObject();
     }
 
-    /** Writes an integer of any size, most of which are small. */
-    static void exact(JsonGenerator json, String name, BigInteger value) {
-        if (value.bitLength() < Long.SIZE) {
-            json.writeNumberProperty(name, value.longValue());
-        } else {
-            json.writeNumberProperty(name, value);
-        }
-    }
-
-    private static void summary(JsonGenerator json, Ids ids, Recorded recorded) {
-        json.writeStringProperty("type", switch (recorded.cause()) {
+    private static void summary(JsonWriter json, Ids ids, Recorded recorded) {
+        json.field("type", switch (recorded.cause()) {
             case Cause.Opening _ -> "opening";
             case Cause.Payment _ -> "payment";
             case Cause.Transfer _ -> "transfer";
@@ -253,9 +243,9 @@ final class Documents {
             case Cause.Repayment _ -> "repayment";
             case Cause.Seal _ -> throw new IllegalStateException("a seal is not a transaction");
         });
-        json.writeStringProperty("time", Times.format(recorded.time()));
+        json.field("time", Times.format(recorded.time()));
         String payment = paymentOf(ids, recorded);
-        if (payment != null) json.writeStringProperty("payment", payment);
+        if (payment != null) json.field("payment", payment);
     }
 
     private static @Nullable String paymentOf(Ids ids, Recorded recorded) {
@@ -269,8 +259,8 @@ final class Documents {
     }
 
     /** Leaves the object open. */
-    private static JsonGenerator entry(JsonGenerator json, String account, long amount) {
-        return json.writeStartObject().writeName(ACCOUNT).writeString(account).writeName(AMOUNT).writeNumber(amount);
+    private static JsonWriter entry(JsonWriter json, String account, long amount) {
+        return json.startObject().name(ACCOUNT).value(account).name(AMOUNT).value(amount);
     }
 
     private static Metadata metadataOf(Cause cause) {
@@ -285,11 +275,11 @@ final class Documents {
         };
     }
 
-    private static void metadata(JsonGenerator json, Metadata metadata) {
-        json.writeName(METADATA).writeStartObject();
+    private static void metadata(JsonWriter json, Metadata metadata) {
+        json.name(METADATA).startObject();
         for (Metadata.Label label : metadata.labels()) {
-            json.writeStringProperty(label.name(), label.value());
+            json.field(label.name(), label.value());
         }
-        json.writeEndObject();
+        json.endObject();
     }
 }

@@ -5,13 +5,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
-import tools.jackson.core.JsonGenerator;
 
 /** The matters that need an operator. The ledger's code calls them anomalies, as Java has taken the other word. */
 final class ExceptionRoutes {
@@ -44,15 +44,15 @@ final class ExceptionRoutes {
         Set<Integer> missing = new TreeSet<>();
         return request.gateway().reachableAnomalies(open, paging.cursor(), paging.limit(), missing::add)
                 .thenApply(page -> Response.json(200, json -> {
-                    Paging.write(json.writeStartObject(), page, ExceptionRoutes::row)
-                            .writeArrayPropertyStart("missing_shards");
-                    missing.forEach(shard -> json.writeNumber(shard.intValue()));
-                    json.writeEndArray().writeEndObject();
+                    Paging.write(json.startObject(), page, ExceptionRoutes::row)
+                            .name("missing_shards").startArray();
+                    missing.forEach(shard -> json.value(shard.intValue()));
+                    json.endArray().endObject();
                 }));
     }
 
-    private static void row(JsonGenerator json, Anomaly.Listed listed) {
-        fields(json, listed).writeEndObject();
+    private static void row(JsonWriter json, Anomaly.Listed listed) {
+        fields(json, listed).endObject();
     }
 
     private static CompletableFuture<Response> close(Request request) {
@@ -62,22 +62,22 @@ final class ExceptionRoutes {
                         .orElseThrow(() -> new Problem(404, "exception_not_found", "there is no such exception")))
                 .thenApply(closed -> Response.json(200, json -> {
                     // The same note again is a retry, and loses nothing.
-                    fields(json, closed).writeBooleanProperty("already_closed", !note.equals(closed.anomaly().note()));
-                    json.writeEndObject();
+                    fields(json, closed).field("already_closed", !note.equals(closed.anomaly().note()));
+                    json.endObject();
                 }));
     }
 
     /** Leaves the object open. */
-    private static JsonGenerator fields(JsonGenerator json, Anomaly.Listed listed) {
+    private static JsonWriter fields(JsonWriter json, Anomaly.Listed listed) {
         Anomaly anomaly = listed.anomaly();
-        json.writeStartObject();
-        json.writeStringProperty("id", listed.id());
-        json.writeStringProperty("kind", Documents.word(anomaly.kind()));
-        json.writeStringProperty("subject", anomaly.subject());
-        json.writeStringProperty("detail", anomaly.detail());
-        json.writeStringProperty("created", Times.format(anomaly.created()));
-        json.writeStringProperty("status", anomaly.note() == null ? "open" : "closed");
-        if (anomaly.note() != null) json.writeStringProperty("note", anomaly.note());
+        json.startObject();
+        json.field("id", listed.id());
+        json.field("kind", Documents.word(anomaly.kind()));
+        json.field("subject", anomaly.subject());
+        json.field("detail", anomaly.detail());
+        json.field("created", Times.format(anomaly.created()));
+        json.field("status", anomaly.note() == null ? "open" : "closed");
+        if (anomaly.note() != null) json.field("note", anomaly.note());
         return json;
     }
 }

@@ -5,26 +5,26 @@ import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
-import tools.jackson.core.JsonGenerator;
+import org.payledger.server.http.JsonWriter;
 
 /** Writes what a processor has reported, within a payment or a transaction. A field that says nothing is left out. */
 final class FactDocuments {
     private FactDocuments() {}
 
     /** The charge that a payment is bound to. */
-    static void binding(JsonGenerator json, PaymentTerms terms, PaymentView view) {
+    static void binding(JsonWriter json, PaymentTerms terms, PaymentView view) {
         Charge charge = view.charge();
         if (charge != null) charge(json, charge, terms.amount() - view.totals().uncaptured());
     }
 
     /** A payment's refunds, or else its disputes. */
-    static void lines(JsonGenerator json, PaymentView view, boolean refunds) {
-        json.writeStartArray();
+    static void lines(JsonWriter json, PaymentView view, boolean refunds) {
+        json.startArray();
         for (PaymentView.Line line : view.lines()) {
             Fact part = line.fact();
             if (part.type().isRefund() != refunds) continue;
-            json.writeStartObject().writeStringProperty("id", part.id()).writeNumberProperty("amount", part.amount());
-            json.writeStringProperty("status", switch (part.type()) {
+            json.startObject().field("id", part.id()).field("amount", part.amount());
+            json.field("status", switch (part.type()) {
                 case PAYMENT_SUCCEEDED, REFUND_SUCCEEDED -> "succeeded";
                 case PAYMENT_FAILED, REFUND_FAILED -> "failed";
                 case DISPUTE_OPENED -> "open";
@@ -33,18 +33,18 @@ final class FactDocuments {
             });
             optional(json, "processor_id", line.processorId());
             optional(json, "amount_reinstated", line.reinstated());
-            if (!line.reported()) json.writeBooleanProperty("reported", false);
-            json.writeEndObject();
+            if (!line.reported()) json.field("reported", false);
+            json.endObject();
         }
-        json.writeEndArray();
+        json.endArray();
     }
 
     /** A transaction's {@code fact}. */
-    static void notice(JsonGenerator json, Notice notice) {
-        json.writeObjectPropertyStart("fact");
+    static void notice(JsonWriter json, Notice notice) {
+        json.name("fact").startObject();
         switch (notice) {
             case Notice.Plain plain -> fact(json, plain.fact());
-            case Notice.Processing _ -> json.writeStringProperty("type", "payment.processing");
+            case Notice.Processing _ -> json.field("type", "payment.processing");
             case Notice.Captured _ -> fact(json, Fact.SUCCEEDED);
             case Notice.Failed _ -> fact(json, Fact.FAILED);
             case Notice.Refund refund -> {
@@ -58,27 +58,27 @@ final class FactDocuments {
         }
         Charge charge = Notice.chargeOf(notice);
         if (charge != null) charge(json, charge, charge.captured());
-        json.writeEndObject();
+        json.endObject();
     }
 
-    private static void fact(JsonGenerator json, Fact fact) {
-        json.writeStringProperty("type", fact.type().apiName());
+    private static void fact(JsonWriter json, Fact fact) {
+        json.field("type", fact.type().apiName());
         if (fact.type().isPayment()) return;
-        json.writeStringProperty(fact.type().isRefund() ? "refund" : "dispute", fact.id());
-        json.writeNumberProperty("amount", fact.amount());
+        json.field(fact.type().isRefund() ? "refund" : "dispute", fact.id());
+        json.field("amount", fact.amount());
     }
 
-    private static void charge(JsonGenerator json, Charge charge, long captured) {
+    private static void charge(JsonWriter json, Charge charge, long captured) {
         optional(json, "charge", charge.id());
         optional(json, "processor_account", charge.account());
         optional(json, "amount_captured", captured);
     }
 
-    private static void optional(JsonGenerator json, String name, String value) {
-        if (!value.isEmpty()) json.writeStringProperty(name, value);
+    private static void optional(JsonWriter json, String name, String value) {
+        if (!value.isEmpty()) json.field(name, value);
     }
 
-    private static void optional(JsonGenerator json, String name, long value) {
-        if (value != 0) json.writeNumberProperty(name, value);
+    private static void optional(JsonWriter json, String name, long value) {
+        if (value != 0) json.field(name, value);
     }
 }

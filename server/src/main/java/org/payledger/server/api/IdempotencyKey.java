@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.server.http.Header;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
 
@@ -28,7 +29,7 @@ record IdempotencyKey(String text, boolean ambiguous, String source) {
     static IdempotencyKey of(Request request) {
         String field = request.callKey();
         if (field != null) return of(field, "'key'");
-        String header = request.header(Request.IDEMPOTENCY_KEY);
+        String header = request.header(Header.IDEMPOTENCY_KEY);
         if (header == null) throw Problem.invalid("the header Idempotency-Key is required");
         IdempotencyKey key = of(unquote(header), "the header Idempotency-Key");
         boolean misquoted = header.startsWith("\"") && !QUOTED.matcher(header).matches();

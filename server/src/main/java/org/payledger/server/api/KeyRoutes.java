@@ -1,6 +1,5 @@
 package org.payledger.server.api;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
@@ -12,11 +11,12 @@ import org.payledger.server.auth.ApiKeys;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Header;
+import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
-import tools.jackson.core.JsonGenerator;
 
 /** Creating, listing, turning on and revoking API keys. */
 final class KeyRoutes {
@@ -43,7 +43,7 @@ final class KeyRoutes {
     }
 
     private static String actorOf(Request request) {
-        return Authenticator.keyIn(Objects.requireNonNull(request.header(HttpHeaderNames.AUTHORIZATION)));
+        return Authenticator.keyIn(Objects.requireNonNull(request.header(Header.AUTHORIZATION)));
     }
 
     private static Response answer(ApiKeys.Listed key) {
@@ -63,15 +63,15 @@ final class KeyRoutes {
                 kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
     }
 
-    private static void write(JsonGenerator json, ApiKeys.Listed listed, @Nullable String secret) {
+    private static void write(JsonWriter json, ApiKeys.Listed listed, @Nullable String secret) {
         ApiKey key = listed.key();
-        json.writeStartObject();
-        json.writeStringProperty("id", key.id());
-        json.writeStringProperty("name", key.name());
-        json.writeStringProperty("role", ROLES.get(key.permission()));
-        json.writeBooleanProperty("enabled", listed.on());
-        if (key.created() != 0) json.writeStringProperty("created", Times.format(key.created()));
-        if (secret != null) json.writeStringProperty("secret", secret);
-        json.writeEndObject();
+        json.startObject();
+        json.field("id", key.id());
+        json.field("name", key.name());
+        json.field("role", ROLES.get(key.permission()));
+        json.field("enabled", listed.on());
+        if (key.created() != 0) json.field("created", Times.format(key.created()));
+        if (secret != null) json.field("secret", secret);
+        json.endObject();
     }
 }

@@ -18,18 +18,18 @@ final class LedgerRoutes {
     static void addTo(Routes routes) {
         routes.post("/v1/snapshots", Permission.READ, LedgerRoutes::snapshot);
         routes.get("/v1/balances", Permission.READ, _ -> Lane.SCANS, LedgerRoutes::balances);
-        routes.get("/v1/feed", Permission.READ, request -> Response.json(200, json -> json.writeStartObject()
-                .writeNumberProperty("partitions", request.gateway().shards()).writeEndObject()).now());
+        routes.get("/v1/feed", Permission.READ, request -> Response.json(200, json -> json.startObject()
+                .field("partitions", request.gateway().shards()).endObject()).now());
         routes.list("/v1/feed/{partition}", LedgerRoutes::feed);
     }
 
     private static CompletableFuture<Response> snapshot(Request request) {
         if (request.bodyLength() > 0) request.fields();
         return request.gateway().snapshot().thenApply(snapshot -> Response.json(201, json -> {
-            json.writeStartObject().writeStringProperty("as_of", Times.format(snapshot.asOf()));
-            json.writeObjectPropertyStart("totals");
-            snapshot.totals().forEach(total -> Documents.exact(json, total.currency(), total.amount()));
-            json.writeEndObject().writeNumberProperty("partitions", snapshot.shards()).writeEndObject();
+            json.startObject().field("as_of", Times.format(snapshot.asOf()));
+            json.name("totals").startObject();
+            snapshot.totals().forEach(total -> json.field(total.currency(), total.amount()));
+            json.endObject().field("partitions", snapshot.shards()).endObject();
         }));
     }
 
@@ -44,10 +44,10 @@ final class LedgerRoutes {
                 .balances(Times.parse(query, "as_of"), query.integer("partition", 0, partitions - 1, 0),
                         partitions, paging.cursor(), paging.limit())
                 .thenApply(page -> Paging.response(page, (json, row) -> {
-                    json.writeStartObject().writeStringProperty("id", row.id());
-                    json.writeStringProperty("currency", row.currency());
-                    AccountRoutes.exactAndText(json, "balance", row.balance());
-                    json.writeEndObject();
+                    json.startObject().field("id", row.id());
+                    json.field("currency", row.currency());
+                    Sum.BALANCE.write(json, row.balance());
+                    json.endObject();
                 }));
     }
 

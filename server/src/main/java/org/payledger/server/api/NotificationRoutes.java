@@ -1,8 +1,8 @@
 package org.payledger.server.api;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Fields;
@@ -19,32 +19,37 @@ final class NotificationRoutes {
 
     static void addTo(Routes routes, WebhookVerifier verifier) {
         routes.post("/v1/notifications", Permission.PUBLIC, request -> {
-            verifier.verify(request);
-            return deliver(request, request.json()).thenApply(Answer::response);
+            verifier.checkOf(request).run();
+            return deliver(request, request.json()).thenApply(outcome -> answer(outcome).response());
         });
         routes.postLarge("/v1/notifications/batch", Permission.PUBLIC,
-                request -> Batch.start(request, Preference.REPRESENTATION, () -> {
-                    verifier.verify(request);
-                    return request.fields("notifications");
-                }, "notifications", (element, answers, item) -> answers.setLater(item,
-                        deliver(request, Fields.item(element, "each of 'notifications'")))));
+                request -> Batch.start(request, Preference.REPRESENTATION, verifier.checkOf(request), "notifications",
+                        NotificationRoutes::item));
     }
 
-    private static CompletableFuture<Answer> deliver(Request request, Fields body) {
+    private static void item(Object element, Answers answers, int item) {
+        deliver(answers.request, Fields.item(element, "each of 'notifications'")).whenComplete(
+                (outcome, failure) -> answers.set(item, failure == null ? answer(outcome) : Answer.of(failure)));
+    }
+
+    private static CompletableFuture<Delivery> deliver(Request request, Fields body) {
         Notification notification = Notification.read(body);
-        Supplier<CompletableFuture<Delivery>> delivery = () -> notification.deliver(request.gateway(), request::wanted);
-        return (notification.byKey()
-                ? IdempotencyKey.of(notification.payment(), "'payment_key'").ifUsable(request.gateway(), delivery)
-                : delivery.get())
-                .thenApply(outcome -> switch (outcome) {
-                    case APPLIED, CONTRADICTED -> APPLIED;
-                    case PARKED -> PARKED;
-                    case UNKNOWN_PAYMENT -> Answer.of(Refusals.problem(Refusal.Reason.PAYMENT_NOT_FOUND));
-                });
+        Gateway gateway = request.gateway();
+        if (!notification.byKey()) return notification.deliver(gateway, request::wanted);
+        return IdempotencyKey.of(notification.payment(), "'payment_key'").ifUsable(gateway,
+                () -> notification.deliver(gateway, request::wanted));
+    }
+
+    private static Answer answer(Delivery outcome) {
+        return switch (outcome) {
+            case APPLIED, CONTRADICTED -> APPLIED;
+            case PARKED -> PARKED;
+            case UNKNOWN_PAYMENT -> Answer.of(Refusals.problem(Refusal.Reason.PAYMENT_NOT_FOUND));
+        };
     }
 
     private static Answer receipt(int status, String word) {
         return new Answer(status, false,
-                json -> json.writeStartObject().writeStringProperty("status", word).writeEndObject());
+                json -> json.startObject().field("status", word).endObject());
     }
 }

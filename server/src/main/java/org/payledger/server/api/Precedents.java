@@ -10,6 +10,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.server.http.Problem;
 
 /**
@@ -22,13 +23,12 @@ final class Precedents {
 
     private Precedents() {}
 
-    static <T> CompletableFuture<T> create(Gateway gateway, AccountDefinition account,
-            Supplier<CompletableFuture<T>> action) {
+    static CompletableFuture<Outcome<AccountDefinition>> create(Gateway gateway, AccountDefinition account) {
         boolean dots = account.id().equals(".") || account.id().equals("..");
-        if (!dots && isListed(account.currency())) return action.get();
+        if (!dots && isListed(account.currency())) return gateway.createAccount(account);
         return gateway.account(account.id()).thenCompose(found -> {
             if (found.isPresent() && (dots || found.get().definition().currency().equals(account.currency()))) {
-                return action.get();
+                return gateway.createAccount(account);
             }
             throw dots ? Problem.invalid("'id' may not be . or .., which a URL cannot hold") : unlisted("'currency'");
         });

@@ -21,7 +21,7 @@ public final class TimeRoutes {
             long date = dateMicros.getAsLong();
             if (to > date + TOLERANCE_MICROS) throw body.invalid("to", "is ahead of this node's clock");
             return request.gateway().advanceTime(Math.min(to, date)).thenApply(time -> Response.json(200,
-                    json -> json.writeStartObject().writeStringProperty("time", Times.format(time)).writeEndObject()));
+                    json -> json.startObject().field("time", Times.format(time)).endObject()));
         });
     }
 }

@@ -1,5 +1,7 @@
 package org.payledger.server.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -24,24 +26,36 @@ public final class Times {
             .compile("(?<date>\\d{4}-\\d\\d-\\d\\d)[Tt ](?<hour>\\d\\d):(?<minute>\\d\\d)"
                     + "(?::(?<second>[0-5]\\d|60)(?:\\.(?<fraction>\\d+))?)?"
                     + "(?:[Zz]|(?<sign>[-+ ])(?<zoneHour>[01]\\d|2[0-3]):(?<zoneMinute>[0-5]\\d))");
-    private static final DateTimeFormatter SECONDS = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.", Locale.ROOT)
+    private static final DateTimeFormatter SECONDS = DateTimeFormatter
+            .ofPattern("uuuu-MM-dd'T'HH:mm:ss.'000000Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
-    private record Second(long epochSecond, String text) {}
+    /** @param text that of its first microsecond */
+    @SuppressWarnings("ArrayRecordComponent") // It is never written to.
+    private record Second(long epochSecond, byte[] text) {}
 
     /** Most times written are of the present second. Threads may race for this, as the value is immutable. */
-    private static Second latest = new Second(Long.MIN_VALUE, "");
+    private static Second latest = new Second(Long.MIN_VALUE, new byte[0]);
 
     private Times() {}
 
     public static String format(long micros) {
+        return new String(ascii(micros), US_ASCII);
+    }
+
+    /** The bytes of {@link #format}. */
+    static byte[] ascii(long micros) {
         long epochSecond = Math.floorDiv(micros, MICROS);
         Second second = latest;
         if (second.epochSecond() != epochSecond) {
-            second = new Second(epochSecond, SECONDS.format(Instant.ofEpochSecond(epochSecond)));
+            second = new Second(epochSecond, SECONDS.format(Instant.ofEpochSecond(epochSecond)).getBytes(US_ASCII));
             latest = second;
         }
-        return second.text() + Long.toString(MICROS + Math.floorMod(micros, MICROS)).substring(1) + "Z";
+        byte[] text = second.text().clone();
+        for (int at = text.length - 2, rest = Math.floorMod(micros, (int) MICROS); rest > 0; at--, rest /= 10) {
+            text[at] = (byte) ('0' + rest % 10);
+        }
+        return text;
     }
 
     /** A time in a query, rounded down. One before 1970 is read as 1970, when every ledger was empty. */

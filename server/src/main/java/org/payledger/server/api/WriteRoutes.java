@@ -1,7 +1,6 @@
 package org.payledger.server.api;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.Order;
@@ -9,7 +8,6 @@ import org.payledger.server.http.Fields;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Request;
-import org.payledger.server.http.Response;
 import org.payledger.server.http.Routes;
 
 /** Account creation and the keyed requests, singly and in batches. Both ways share one path. */
@@ -31,18 +29,10 @@ final class WriteRoutes {
             return answers;
         });
         for (Orders kind : ORDERS) {
-            routes.post(kind.path(), Permission.WRITE, request -> timed(single(request, kind)));
+            routes.post(kind.path(), Permission.WRITE, request -> single(request, kind));
         }
-        routes.postLarge("/v1/batch", Permission.WRITE, request -> timed(
-                Batch.start(request, Preference.of(request), () -> request.fields("requests"), "requests",
-                        this::item)));
-    }
-
-    private CompletableFuture<Response> timed(Answers answers) {
-        return answers.thenApply(response -> {
-            if (answers.hasPayments) traffic.time(answers.request.startNanos());
-            return response;
-        });
+        routes.postLarge("/v1/batch", Permission.WRITE,
+                request -> Batch.start(request, Preference.of(request), () -> {}, "requests", this::item));
     }
 
     private Answers single(Request request, Orders kind) {
@@ -77,18 +67,21 @@ final class WriteRoutes {
         Gateway gateway = answers.request.gateway();
         AccountDefinition definition = Orders.definition(body);
         gateway.requireSwitchedOn(AccountDefinition.class, definition);
-        Json.Body document = answers.preference == Preference.MINIMAL
-                ? json -> Documents.minimal(json, definition.id())
-                : json -> AccountRoutes.writeNew(json, definition);
-        answers.setLater(item, Precedents.create(gateway, definition, () -> gateway.createAccount(definition))
-                .thenApply(outcome -> Answer.of(outcome, _ -> document)));
+        Precedents.create(gateway, definition).whenComplete((outcome, failure) -> answers.set(item,
+                failure != null ? Answer.of(failure) : Answer.of(outcome, created -> document(created, answers))));
+    }
+
+    private static Json.Body document(AccountDefinition created, Answers answers) {
+        return answers.preference == Preference.MINIMAL
+                ? json -> Documents.minimal(json, created.id())
+                : json -> AccountRoutes.writeNew(json, created);
     }
 
     private void submit(Orders kind, String id, IdempotencyKey key, Fields body, Answers answers, int item) {
         Gateway gateway = answers.request.gateway();
         Order order = kind.read(body, id, gateway.ids());
         gateway.requireSwitchedOn(Order.class, order);
-        answers.hasPayments |= kind == Orders.PAYMENT;
+        if (kind == Orders.PAYMENT) answers.timed = traffic;
         Attempt attempt = new Attempt(answers, item, kind == Orders.PAYMENT || kind == Orders.CAPTURE ? traffic : null);
         if (!key.ambiguous() && !Precedents.areNeeded(order)) {
             gateway.submit(key.text(), order, attempt);

@@ -1,21 +1,15 @@
 package org.payledger.server.auth;
 
-import io.netty.util.AsciiString;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.server.http.Header;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Request;
 
 /** Checks Standard Webhooks signatures against every live secret, so that one can be rotated. Safe for any thread. */
 public final class WebhookVerifier {
     public static final long TOLERANCE_SECONDS = 300;
-
-    private static final AsciiString ID = AsciiString.cached("webhook-id");
-    private static final AsciiString TIMESTAMP = AsciiString.cached("webhook-timestamp");
-    private static final AsciiString SIGNATURE = AsciiString.cached("webhook-signature");
 
     private final List<WebhookSigner> signers;
     private final InstantSource clock;
@@ -25,9 +19,13 @@ public final class WebhookVerifier {
         this.clock = clock;
     }
 
-    /** Throws a 401 unless the request is signed and fresh. */
-    public void verify(Request request) {
-        verify(request.header(ID), request.header(TIMESTAMP), request.header(SIGNATURE), request.body());
+    /** Something that throws a 401 unless the request is signed and fresh. It may run later, and on any thread. */
+    public Runnable checkOf(Request request) {
+        String id = request.header(Header.WEBHOOK_ID);
+        String timestamp = request.header(Header.WEBHOOK_TIMESTAMP);
+        String signatures = request.header(Header.WEBHOOK_SIGNATURE);
+        byte[] body = request.body();
+        return () -> verify(id, timestamp, signatures, body);
     }
 
     public void verify(@Nullable String id, @Nullable String timestamp, @Nullable String signatures, byte[] body) {
@@ -36,10 +34,7 @@ public final class WebhookVerifier {
         }
         long seconds = freshSeconds(timestamp, clock, "webhook-timestamp");
         for (WebhookSigner signer : signers) {
-            byte[] expected = signer.sign(id, seconds, body).getBytes(StandardCharsets.ISO_8859_1);
-            for (String offered : signatures.split(" ", -1)) {
-                if (MessageDigest.isEqual(expected, offered.getBytes(StandardCharsets.ISO_8859_1))) return;
-            }
+            if (signer.hasSigned(id, seconds, body, signatures)) return;
         }
         throw Problem.unauthorized("webhook-signature does not match");
     }

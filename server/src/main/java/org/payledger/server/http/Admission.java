@@ -103,6 +103,7 @@ final class Admission {
     void join(Object caller, Waiter waiter) {
         Line line = lines.get(caller);
         if (line == null) {
+            if (turns.isEmpty()) startedInTurn = 0;
             line = new Line(caller);
             lines.put(caller, line);
             turns.add(line);

@@ -5,10 +5,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +32,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** A caller's connections that pipeline deeply wait apart from its others, which often belong to other programs. */
     private record Backlog(Object caller) {}
 
+    final Loop loop;
     private final SocketChannel channel;
-    private final Loop loop;
-    private final Guard guard;
     private final Outbox outbox;
     private final Intake intake;
+    private Guard.@Nullable Credential credential;
     private boolean known;
+    private boolean reading = true;
     private boolean inputEnded;
     private boolean lingering;
     private boolean ready;
@@ -46,11 +47,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long heldBytes;
     private long holdingSinceNanos;
 
-    Connection(SocketChannel channel, Loop loop, Router router, Guard guard) {
+    Connection(SocketChannel channel, Loop loop, Router router) {
         this.channel = channel;
         this.loop = loop;
-        this.guard = guard;
-        outbox = new Outbox(channel, this::proceedSoon);
+        outbox = new Outbox(channel, this);
         intake = new Intake(this, outbox, router);
     }
 
@@ -114,11 +114,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return intake.isWaiting(exchange);
     }
 
-    /** Sends what is answered, and puts the next request in line. */
+    /** Sends what is answered, and starts the next request or puts it in line. */
     void proceed() {
         ready = false;
         send();
+        takeNext();
+    }
+
+    private void takeNext() {
         Exchange next = intake.parse();
+        if (next != null && known && !next.seeksKey && loop.needsNoLine(next.lane)) {
+            takeTurn(next, true);
+            return;
+        }
         if (next != null) lineUp(next);
         settle();
     }
@@ -142,7 +150,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 break;
             }
         }
-        send();
         settle();
     }
 
@@ -164,18 +171,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
             exchange.caller = known ? exchange.endpoint.route().path() : exchange.endpoint;
             return;
         }
-        boolean trusted = guard.check(exchange);
-        exchange.caller = Guard.header(exchange);
-        if (trusted) {
+        Guard guard = loop.guard();
+        // The lease is read first, since the keys are at least as new as it is.
+        boolean current = guard.isCurrent(loop.nowNanos());
+        credential = guard.credentialOf(exchange.head(), credential);
+        exchange.caller = credential.key();
+        if (credential.allows(exchange.endpoint.route()) && current) {
             recognize();
             return;
         }
-        CompletableFuture<?> search = guard.lookFor(exchange, channel.eventLoop());
+        CompletableFuture<?> search = guard.lookFor(credential, exchange.endpoint.route(), loop.eventLoop());
         exchange.seeksKey = true;
         search.whenComplete((_, failure) -> {
             exchange.seeksKey = false;
             if (failure == null) recognize();
-            if (failure != null && exchange.response == null) answer(exchange, Problem.of(failure).response());
+            if (failure != null && !exchange.answered) answer(exchange, Problem.of(failure).response());
             if (isWaiting(exchange)) lineUp(exchange);
         });
     }
@@ -188,38 +198,36 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void start(Exchange exchange) {
         intake.started(exchange);
         if (exchange.opensStream()) {
-            answer(exchange, Exchange.STREAM_OPENED);
+            answer(exchange, AnswerWriter.STREAM_OPENED);
             return;
         }
-        int cost = exchange.cost(lastReadBytes);
+        int cost = exchange.charge(lastReadBytes);
         underWayBytes += cost;
         loop.admission(exchange.lane).started(cost);
-        exchange.handle(loop).whenComplete((response, failure) -> {
-            Response answer = failure == null ? response : Problem.of(failure).response();
-            if (channel.eventLoop().inEventLoop()) {
-                finish(exchange, cost, answer);
-            } else {
-                channel.eventLoop().execute(() -> finish(exchange, cost, answer));
-            }
-        });
+        exchange.handle();
     }
 
-    private void finish(Exchange exchange, int cost, Response response) {
-        underWayBytes -= cost;
-        loop.admission(exchange.lane).finished(cost, !Problem.isRetryable(response.status()));
-        if (response.status() < 300) {
-            if (exchange.lane == Lane.NOTIFICATIONS) recognize();
-            if (!exchange.lane.grows && !exchange.lane.hasPages()) lastReadBytes = response.body().length;
-        }
+    /** Takes the answer to a request that was started. */
+    void finish(Exchange exchange, Response response) {
+        underWayBytes -= exchange.cost;
+        loop.admission(exchange.lane).finished(exchange.cost, !Problem.isRetryable(response.status()));
+        if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
         answer(exchange, response);
         loop.wake();
     }
 
     void answer(Exchange exchange, Response response) {
-        exchange.answer(response);
+        AnswerWriter writer = loop.writer();
+        int status = writer.load(exchange, response);
+        if (status < 300 && exchange.cost > 0 && !exchange.lane.grows && !exchange.lane.hasPages()) {
+            lastReadBytes = writer.bodyLength();
+        }
+        exchange.answered = true;
+        exchange.release();
+        exchange.endpoint.record(status, loop.readClock() - exchange.startNanos());
         intake.answered(exchange);
         if (!intake.isOpen()) return;
-        outbox.answered(exchange);
+        outbox.answer(exchange, writer);
         proceedSoon();
         count();
     }
@@ -231,7 +239,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void send() {
-        if (outbox.send(loop.dateLine())) proceedSoon();
+        if (outbox.send(loop.writer())) proceedSoon();
     }
 
     /** After any work: counts memory, decides whether to read on, and closes if nothing more can happen. */
@@ -245,8 +253,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             intake.refuseUnfinished();
             if (outbox.isEmpty()) close();
         } else if (!inputEnded) {
-            channel.config().setAutoRead(intake.wantsBytes());
+            read(intake.wantsBytes());
         }
+    }
+
+    private void read(boolean wanted) {
+        if (reading != wanted) channel.config().setAutoRead(wanted);
+        reading = wanted;
     }
 
     /** Closing with unread input would reset the connection and could destroy the answer, so it then waits a little. */
@@ -256,7 +269,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else if (!lingering) {
             lingering = true;
             intake.discard();
-            channel.config().setAutoRead(true);
+            read(true);
             channel.shutdownOutput();
             channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
         }
@@ -265,7 +278,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void count() {
         long holds = intake.isOpen() ? intake.heldBytes() + outbox.heldBytes() : 0;
         long change = holds - heldBytes;
-        if (heldBytes == 0 && holds > 0) holdingSinceNanos = System.nanoTime();
+        if (heldBytes == 0 && holds > 0) holdingSinceNanos = loop.nowNanos();
         heldBytes = holds;
         if (change != 0) loop.hold(change);
     }
@@ -278,26 +291,27 @@ final class Connection extends ChannelInboundHandlerAdapter {
         count();
     }
 
-    void fail(Throwable cause) {
-        LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-        close();
-    }
-
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        intake.open(context);
+        intake.open();
         loop.occupancy().add(this);
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (!intake.isOpen() || lingering) {
-            ReferenceCountUtil.release(bytes);
-            return;
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        int size = bytes.readableBytes();
+        boolean wanted = intake.isOpen() && !lingering;
+        loop.readClock();
+        if (wanted) intake.add(bytes);
+        bytes.release();
+        if (!wanted) return;
+        if (known && !ready && loop.mayParseAtOnce(size)) {
+            takeNext();
+        } else {
+            proceedSoon();
+            settle();
         }
-        intake.add((ByteBuf) bytes);
-        proceedSoon();
-        settle();
     }
 
     @Override
@@ -315,6 +329,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        fail(cause);
+        LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+        close();
     }
 }

@@ -1,21 +1,19 @@
 package org.payledger.server.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.charset.StandardCharsets;
+import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.gateway.Gateway;
 
 /** One request on a connection, or one call in its stream, from its head until its answer is written. */
-final class Exchange implements Admission.Waiter {
+final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, @Nullable Throwable> {
     /** What the answer to a connection's first read is taken to weigh. */
     static final int FIRST_READ_BYTES = 16 << 10;
-    static final Response STREAM_OPENED = new Response(200, "application/x-ndjson", new byte[0]);
-    static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+    /** The {@link #callId} of a call whose id could not be read. */
+    static final long NO_ID = -1;
     /** About the size at which a shard ends a page. */
     private static final int PAGE_BYTES = 512 << 10;
     /** The work and memory that any request takes, whatever its size. */
@@ -25,16 +23,12 @@ final class Exchange implements Admission.Waiter {
     /** Up to this size a body's array grows faster, so that most batches are copied only once. */
     private static final int USUAL_BATCH_BYTES = 256 << 10;
     private static final byte[] EMPTY = {};
-    private static final byte[][] STATUS_LINES = IntStream.range(0, 600)
-            .mapToObj(status -> ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n")
-                    .getBytes(StandardCharsets.US_ASCII))
-            .toArray(byte[][]::new);
-    private static final int HEAD_BYTES = 160;
 
     final Connection connection;
-    final Head head;
-    final long startNanos;
+    final boolean isCall;
+    long callId = NO_ID;
     Endpoint endpoint;
+    String uri = "";
     String parameter = "";
     Lane lane = Lane.PUBLIC;
     /** Requests with equal callers wait in one line. */
@@ -43,19 +37,99 @@ final class Exchange implements Admission.Waiter {
     boolean seeksKey;
     boolean keepAlive;
     boolean awaitsContinue;
+    boolean isVersion10;
+    /** Whether the caller asked for the head of the answer alone. */
+    boolean wantsNoBody;
+    boolean answered;
+    /** What it is charged while it is under way. */
+    int cost;
+    /** The answer, if it has to wait for its turn, and the request whose turn is next. */
     @Nullable
     Response response;
+    @Nullable
+    Exchange later;
 
+    private final long startNanos;
+    private @Nullable Head head;
     private @Nullable Fields parsedBody;
     private byte[] body = EMPTY;
+    private int bodyFrom;
     private int bodyLength;
     private int declaredBytes = Integer.MAX_VALUE;
 
-    Exchange(Connection connection, Head head, Endpoint endpoint, long startNanos) {
+    /** @param head null if it could not be read */
+    Exchange(Connection connection, @Nullable Head head, Endpoint endpoint, long startNanos) {
         this.connection = connection;
         this.head = head;
         this.endpoint = endpoint;
         this.startNanos = startNanos;
+        isCall = head instanceof Call;
+    }
+
+    /** Only until its handler returns, or it is refused. */
+    Head head() {
+        return Objects.requireNonNull(head, "the request has let go of its head");
+    }
+
+    @Override
+    public String parameter() {
+        return parameter;
+    }
+
+    @Override
+    public Query query(String... known) {
+        return Query.of(uri, known);
+    }
+
+    @Override
+    public @Nullable String header(Header name) {
+        return head().header(name);
+    }
+
+    @Override
+    public String listHeader(Header name) {
+        return head().listHeader(name);
+    }
+
+    @Override
+    public @Nullable String callKey() {
+        return head() instanceof Call call ? call.key() : null;
+    }
+
+    @Override
+    public byte[] body() {
+        if (parsedBody != null) throw Problem.invalid("'body' must be a string here, that holds the exact text");
+        return body.length == bodyLength ? body : Arrays.copyOfRange(body, bodyFrom, bodyFrom + bodyLength);
+    }
+
+    @Override
+    public int bodyLength() {
+        return bodyLength;
+    }
+
+    @Override
+    public Fields json() {
+        return parsedBody != null ? parsedBody : Fields.parse(body, bodyFrom, bodyLength);
+    }
+
+    @Override
+    public boolean wanted() {
+        return connection.isWanted();
+    }
+
+    @Override
+    public long startNanos() {
+        return startNanos;
+    }
+
+    @Override
+    public Gateway gateway() {
+        return connection.loop.gateway();
+    }
+
+    @Override
+    public EventLoop eventLoop() {
+        return connection.loop.eventLoop();
     }
 
     @Override
@@ -73,22 +147,33 @@ final class Exchange implements Admission.Waiter {
         connection.takeTurn(this, false);
     }
 
+    /** Takes its handler's answer, on any thread. */
+    @Override
+    public void accept(Response answer, @Nullable Throwable failure) {
+        if (eventLoop().inEventLoop()) {
+            connection.finish(this, failure == null ? answer : Problem.of(failure).response());
+        } else {
+            eventLoop().execute(() -> accept(answer, failure));
+        }
+    }
+
     /**
-     * What the request is charged while it is under way: its work and its answer, in bytes.
+     * Works out its {@link #cost}: its work and its answer, in bytes.
      *
      * @param lastReadBytes the size of the last answer to a read on its connection, which is the best guess at the next
      */
-    int cost(int lastReadBytes) {
-        return fixedBytes() + BODY_WEIGHT * bodyLength + switch (lane) {
+    int charge(int lastReadBytes) {
+        cost = OVERHEAD_BYTES + head().size() + BODY_WEIGHT * bodyLength + switch (lane) {
             case WRITES, NOTIFICATIONS -> 0;
             case READS, OPERATIONS, PUBLIC -> lastReadBytes;
             case LISTS, SCANS -> PAGE_BYTES;
         };
+        return cost;
     }
 
     /** Whether it asks for a stream, whose body is not its own. */
     boolean opensStream() {
-        return endpoint.route().isStream() && head instanceof MessageHead;
+        return !isCall && endpoint.route().isStream();
     }
 
     void expectBody(long declaredBytes) {
@@ -112,45 +197,41 @@ final class Exchange implements Admission.Waiter {
         checkLength(body.length);
     }
 
-    private void checkLength(long bodyBytes) {
-        int limit = endpoint.route().maxBodyBytes();
-        if (bodyBytes > limit) throw Problem.tooLarge("the body may have at most " + limit + " bytes");
-    }
-
-    /** Grows with what has arrived, since a declared length costs the caller nothing. */
-    void append(ByteBuf content) {
-        int length = bodyLength + content.readableBytes();
-        checkLength(length);
-        if (length > body.length) {
-            int most = Math.max(length, Math.min(declaredBytes, endpoint.route().maxBodyBytes()));
-            int leap = most == declaredBytes ? Math.min(4 * length, USUAL_BATCH_BYTES) : 0;
-            body = Arrays.copyOf(body, Math.clamp(Math.max(2 * body.length, leap), length, most));
+    /** A body that comes in one piece stays where it is. Others grow as they arrive, since a length costs nothing to declare. */
+    void append(byte[] piece, int from, int length) {
+        int total = bodyLength + length;
+        checkLength(total);
+        if (length == declaredBytes) {
+            body = piece;
+            bodyFrom = from;
+        } else {
+            if (total > body.length) {
+                int most = Math.max(total, Math.min(declaredBytes, endpoint.route().maxBodyBytes()));
+                int leap = most == declaredBytes ? Math.min(4 * total, USUAL_BATCH_BYTES) : 0;
+                body = Arrays.copyOf(body, Math.clamp(Math.max(2 * body.length, leap), total, most));
+            }
+            System.arraycopy(piece, from, body, bodyLength, length);
         }
-        content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
-        bodyLength = length;
+        bodyLength = total;
     }
 
-    void dropBody() {
+    void handle() {
+        CompletableFuture<Response> answer;
+        try {
+            answer = endpoint.route().handler().handle(this);
+        } catch (RuntimeException failure) {
+            answer = CompletableFuture.failedFuture(failure);
+        }
+        release();
+        answer.whenComplete(this);
+    }
+
+    /** Lets go of the bytes that it arrived in. */
+    void release() {
+        head = null;
         body = EMPTY;
         parsedBody = null;
-        bodyLength = 0;
-    }
-
-    CompletableFuture<Response> handle(Loop loop) {
-        byte[] whole = parsedBody != null ? null : body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
-        Request request = new Request(this, whole, parsedBody, bodyLength, loop);
-        dropBody();
-        try {
-            return endpoint.route().handler().handle(request);
-        } catch (RuntimeException failure) {
-            return CompletableFuture.failedFuture(failure);
-        }
-    }
-
-    void answer(Response answer) {
-        response = answer;
-        dropBody();
-        endpoint.record(answer.status(), System.nanoTime() - startNanos);
+        bodyFrom = bodyLength = 0;
     }
 
     int bodyBytesHeld() {
@@ -159,43 +240,18 @@ final class Exchange implements Admission.Waiter {
 
     /** The memory that it holds until it starts or is refused. */
     int unstartedBytes() {
-        return response == null ? fixedBytes() + Math.max(body.length, bodyLength) : 0;
+        if (head == null) return 0;
+        return OVERHEAD_BYTES + (head instanceof MessageHead message ? message.heldBytes() : head.size())
+                + Math.max(body.length, bodyLength);
     }
 
-    /** The memory that it holds from its answer until that is written. */
+    /** The memory that it holds while its answer waits for its turn. */
     int answeredBytes() {
-        return fixedBytes() + responseBytes();
+        return OVERHEAD_BYTES + uri.length() + Objects.requireNonNull(response).body().length;
     }
 
-    /** About how many bytes {@link #writeResponse} needs. */
-    int responseBytes() {
-        Response answer = Objects.requireNonNull(response);
-        return HEAD_BYTES + answer.headers().length() + answer.body().length;
-    }
-
-    void writeResponse(ByteBuf out, byte[] dateLine) {
-        Response answer = Objects.requireNonNull(response);
-        if (head instanceof Call call) {
-            call.writeAnswer(out, answer);
-            return;
-        }
-        if (isOpenStream() && awaitsContinue) out.writeBytes(CONTINUE);
-        out.writeBytes(STATUS_LINES[answer.status()]).writeBytes(dateLine);
-        String length = isOpenStream() ? "Transfer-Encoding: chunked" : "Content-Length: " + answer.body().length;
-        String persistence = !keepAlive
-                ? "Connection: close\r\n"
-                : ((MessageHead) head).isVersion10() ? "Connection: keep-alive\r\n" : "";
-        out.writeBytes(("Content-Type: " + answer.contentType() + "\r\n" + length + "\r\n" + answer.headers()
-                + persistence + "\r\n").getBytes(StandardCharsets.ISO_8859_1));
-        if (!head.method().equals(HttpMethod.HEAD)) out.writeBytes(answer.body());
-    }
-
-    /** Whether its response is only a head, which the answers of its calls follow. */
-    boolean isOpenStream() {
-        return opensStream() && Objects.requireNonNull(response).status() == STREAM_OPENED.status();
-    }
-
-    private int fixedBytes() {
-        return OVERHEAD_BYTES + head.size();
+    private void checkLength(long bodyBytes) {
+        int limit = endpoint.route().maxBodyBytes();
+        if (bodyBytes > limit) throw Problem.tooLarge("the body may have at most " + limit + " bytes");
     }
 }

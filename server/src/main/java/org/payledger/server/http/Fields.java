@@ -1,13 +1,9 @@
 package org.payledger.server.http;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.exc.StreamConstraintsException;
+import org.payledger.server.http.JsonText.Kind;
 
 /**
  * A JSON object from a request, read strictly: each accessor throws a {@link Problem} that names its field. Only the
@@ -15,20 +11,21 @@ import tools.jackson.core.exc.StreamConstraintsException;
  * field that is null counts as absent.
  */
 public final class Fields {
-    /** Values that no field accepts. */
-    private enum Other {
-        NULL, UNUSABLE
-    }
+    private static final byte[] EMPTY = {'{', '}'};
+    private static final int ABSENT = -1;
+    private static final String UNICODE_RULE = "must be valid Unicode";
 
-    private String[] names = new String[6];
-    private Object[] values = new Object[6];
-    private int size;
+    private final JsonText text;
+    private final int object;
     private String prefix = "";
 
-    private Fields() {}
+    private Fields(JsonText text, int object) {
+        this.text = text;
+        this.object = object;
+    }
 
     public static Fields none() {
-        return new Fields();
+        return parse(EMPTY);
     }
 
     public static Fields parse(byte[] body) {
@@ -36,18 +33,7 @@ public final class Fields {
     }
 
     static Fields parse(byte[] bytes, int from, int length) {
-        try (JsonParser parser = Json.parser(bytes, from, length)) {
-            if (parser.nextToken() != JsonToken.START_OBJECT) throw Problem.invalid("the body must be a JSON object");
-            Fields fields = readObject(parser);
-            if (parser.nextToken() != null) throw Problem.invalid("the body has more after its JSON object");
-            return fields;
-        } catch (StreamConstraintsException e) {
-            throw Problem.invalid("the body is nested deeper than " + Limits.JSON_DEPTH
-                    + " levels, or has an overlong name or number");
-        } catch (JacksonException e) {
-            long offset = e.getLocation() == null ? -1 : e.getLocation().getByteOffset();
-            throw Problem.invalid("the body is not valid JSON in UTF-8" + (offset < 0 ? "" : ", near byte " + offset));
-        }
+        return new Fields(new JsonText(bytes, from, length), 0);
     }
 
     /** An element of {@link #array} as an object, whose fields are named in errors as if it stood alone. */
@@ -56,49 +42,16 @@ public final class Fields {
         throw Problem.invalid(what + " must be an object");
     }
 
-    private static Fields readObject(JsonParser parser) {
-        Fields fields = new Fields();
-        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            fields.add(name, readValue(parser, parser.nextToken()));
-        }
-        return fields;
-    }
-
-    private static Object readValue(JsonParser parser, JsonToken token) {
-        return switch (token) {
-            case VALUE_STRING -> parser.getString();
-            case VALUE_NUMBER_INT ->
-                parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER ? Other.UNUSABLE : parser.getLongValue();
-            case VALUE_TRUE, VALUE_FALSE -> token == JsonToken.VALUE_TRUE;
-            case VALUE_NULL -> Other.NULL;
-            case START_OBJECT -> readObject(parser);
-            case START_ARRAY -> {
-                List<Object> elements = new ArrayList<>();
-                for (JsonToken next = parser.nextToken(); next != JsonToken.END_ARRAY; next = parser.nextToken()) {
-                    elements.add(readValue(parser, next));
-                }
-                yield elements;
-            }
-            default -> Other.UNUSABLE;
-        };
-    }
-
-    private void add(String name, Object value) {
-        if (size == names.length) {
-            names = Arrays.copyOf(names, size * 2);
-            values = Arrays.copyOf(values, size * 2);
-        }
-        names[size] = name;
-        values[size++] = value;
-    }
-
     /** Refuses unknown and repeated fields. Call it first, so that a misspelt field is not reported as missing. */
     public Fields only(String... known) {
         long seen = 0;
-        for (int i = 0; i < size; i++) {
-            int index = indexOf(known, known.length, names[i]);
-            if (index < 0) throw Problem.invalid("unknown field " + Problem.quote(prefix + names[i]));
-            if ((seen & 1L << index) != 0) throw invalid(names[i], "is repeated");
+        for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
+            int index = 0;
+            while (index < known.length && !text.is(name, known[index])) {
+                index++;
+            }
+            if (index == known.length) throw Problem.invalid("unknown field " + Problem.quote(prefix + name(name)));
+            if ((seen & 1L << index) != 0) throw invalid(known[index], "is repeated");
             seen |= 1L << index;
         }
         return this;
@@ -112,28 +65,41 @@ public final class Fields {
 
     /** The names in the order sent, with any repeats. */
     public List<String> names() {
-        return Arrays.asList(names).subList(0, size);
+        List<String> names = new ArrayList<>();
+        for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
+            names.add(name(name));
+        }
+        return names;
     }
 
     public boolean has(String name) {
-        return find(name) != null;
-    }
-
-    boolean isString(String name) {
-        return find(name) instanceof String;
+        return find(name) != ABSENT;
     }
 
     public String string(String name) {
-        if (require(name) instanceof String text) return text;
-        throw invalid(name, "must be a string");
+        return string(name, require(name));
     }
 
     public @Nullable String optionalString(String name) {
-        return has(name) ? string(name) : null;
+        int value = find(name);
+        return value == ABSENT ? null : string(name, value);
+    }
+
+    /** A field's text in UTF-8, or null if it is no string. */
+    byte @Nullable [] utf8IfString(String name) {
+        int value = find(name);
+        if (value == ABSENT || !text.isString(value)) return null;
+        byte[] bytes = text.utf8(value);
+        if (bytes == null) throw invalid(name, UNICODE_RULE);
+        return bytes;
     }
 
     public long integer(String name, long min, long max) {
-        if (require(name) instanceof Long number && number >= min && number <= max) return number;
+        int value = require(name);
+        if (text.kind(value) == Kind.INTEGER) {
+            long number = text.integer(value);
+            if (number >= min && number <= max) return number;
+        }
         throw invalid(name, "must be an integer from " + min + " to " + max + ", with no fraction, exponent or quotes");
     }
 
@@ -143,19 +109,26 @@ public final class Fields {
 
     public boolean flag(String name, boolean ifAbsent) {
         if (!has(name)) return ifAbsent;
-        if (require(name) instanceof Boolean flag) return flag;
-        throw invalid(name, "must be true or false");
+        Kind kind = text.kind(require(name));
+        if (kind != Kind.TRUE && kind != Kind.FALSE) throw invalid(name, "must be true or false");
+        return kind == Kind.TRUE;
     }
 
     public Fields object(String name) {
-        if (require(name) instanceof Fields fields) return fields;
-        throw invalid(name, "must be an object");
+        int value = require(name);
+        if (text.kind(value) != Kind.OBJECT) throw invalid(name, "must be an object");
+        return new Fields(text, value);
     }
 
-    /** The elements: strings, longs, or objects to pass to {@link #item}. */
+    /** The elements, each to pass to {@link #item}. */
     public List<?> array(String name) {
-        if (require(name) instanceof List<?> elements) return elements;
-        throw invalid(name, "must be an array");
+        int array = require(name);
+        if (text.kind(array) != Kind.ARRAY) throw invalid(name, "must be an array");
+        List<Object> elements = new ArrayList<>();
+        for (int element = array + 1, end = text.after(array); element < end; element = text.after(element)) {
+            elements.add(text.kind(element) == Kind.OBJECT ? new Fields(text, element) : text.kind(element));
+        }
+        return elements;
     }
 
     /** A refusal that names a field of this object. */
@@ -163,22 +136,29 @@ public final class Fields {
         return Problem.invalid(Problem.quote(prefix + name) + " " + complaint);
     }
 
-    private Object require(String name) {
-        Object value = find(name);
-        if (value == null) throw invalid(name, "is required");
+    private String string(String name, int value) {
+        if (!text.isString(value)) throw invalid(name, "must be a string");
+        String string = text.string(value);
+        if (string == null) throw invalid(name, UNICODE_RULE);
+        return string;
+    }
+
+    private String name(int token) {
+        String name = text.string(token);
+        if (name == null) throw invalid("?", "has a name that is not valid Unicode");
+        return name;
+    }
+
+    private int require(String name) {
+        int value = find(name);
+        if (value == ABSENT) throw invalid(name, "is required");
         return value;
     }
 
-    private @Nullable Object find(String name) {
-        int index = indexOf(names, size, name);
-        return index < 0 || values[index] == Other.NULL ? null : values[index];
-    }
-
-    private static int indexOf(String[] names, int count, String name) {
-        int hash = name.hashCode();
-        for (int i = 0; i < count; i++) {
-            if (names[i].hashCode() == hash && names[i].equals(name)) return i;
+    private int find(String wanted) {
+        for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
+            if (text.is(name, wanted)) return text.kind(name + 1) == Kind.NULL ? ABSENT : name + 1;
         }
-        return -1;
+        return ABSENT;
     }
 }

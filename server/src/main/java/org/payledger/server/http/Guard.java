@@ -1,94 +1,93 @@
 package org.payledger.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the API key of each request on one connection. It remembers the last, so that most need no hashing. */
+/**
+ * Checks the API keys of one event loop's requests. It judges each by its head, so that nothing is held for a caller who
+ * may not send it.
+ */
 final class Guard {
     /** An operator needs these most when no shard answers, and they change nothing. */
     private static final Set<String> DIAGNOSTIC_PATHS = Set.of("/v1/status", "/v1/cluster");
 
+    /** An Authorization header, and what it granted in one generation of the keys. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never written to.
+    record Credential(byte[] header, String key, Permission granted, long generation) {
+        /**
+         * False if this node does not know the key.
+         *
+         * @throws Problem if the key grants too little
+         */
+        boolean allows(Route route) {
+            if (granted == Permission.PUBLIC) return false;
+            if (granted.includes(route.permission())) return true;
+            throw new Problem(403, "forbidden", "this request needs "
+                    + (route.permission() == Permission.ADMIN ? "an admin" : "a read-write") + " API key");
+        }
+    }
+
     private final Authenticator authenticator;
-    private @Nullable String lastHeader;
-    private long lastGeneration;
-    private Permission lastGranted = Permission.PUBLIC;
+    /** The good credentials by key. Connections share them, so that they stay in the cache. */
+    private final Map<String, Credential> shared = new HashMap<>();
+    private long sharedGeneration;
+    private long checkedNanos;
+    private boolean current;
 
     Guard(Authenticator authenticator) {
         this.authenticator = authenticator;
     }
 
-    /**
-     * Judges a request by its head, so that nothing is held for a caller who may not send it.
-     *
-     * @return whether its key allows it; false if the route needs none, or if this node must look for the key first
-     * @throws Problem if the caller may not
-     */
-    boolean check(Exchange exchange) {
-        // The lease is read first, since the keys are at least as new as it is.
-        boolean current = authenticator.isCurrent();
-        return allows(exchange) && current;
+    /** Whether the keys may be trusted for requests that had arrived by a time. One answer serves all of them. */
+    boolean isCurrent(long arrivedNanos) {
+        if (arrivedNanos != checkedNanos) current = authenticator.isCurrent();
+        checkedNanos = arrivedNanos;
+        return current;
     }
 
-    private boolean allows(Exchange exchange) {
-        Permission needed = exchange.endpoint.route().permission();
-        if (needed == Permission.PUBLIC) return false;
-        Permission granted = granted(header(exchange));
-        if (granted != Permission.PUBLIC && !granted.includes(needed)) {
-            throw new Problem(403, "forbidden", "this request needs "
-                    + (needed == Permission.ADMIN ? "an admin" : "a read-write") + " API key");
+    /** @param last that of the connection's last request, with which most need no hashing */
+    Credential credentialOf(Head head, @Nullable Credential last) {
+        if (last != null && last.generation == authenticator.generation() && head.isAuthorizedBy(last.header)) {
+            return last;
         }
-        return granted != Permission.PUBLIC;
+        String header = head.header(Header.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, Authenticator.SCHEME, 0, Authenticator.SCHEME.length())) {
+            throw Problem.unauthorized("send an API key in the header Authorization: Bearer <key>");
+        }
+        Credential judged = judge(header.getBytes(ISO_8859_1), Authenticator.keyIn(header));
+        if (judged.granted == Permission.PUBLIC) return judged;
+        if (sharedGeneration != judged.generation) shared.clear();
+        sharedGeneration = judged.generation;
+        Credential first = shared.computeIfAbsent(judged.key, _ -> judged);
+        return head.isAuthorizedBy(first.header) ? first : judged;
     }
 
     /**
-     * Looks for a key that {@link #check} could not vouch for, since it may have been created or revoked through
-     * another node. Fails on the loop if the caller may not send the request.
+     * Looks for a key that this node could not vouch for, since it may have been created or revoked through another.
+     * Fails on the loop if the caller may not use the route.
      */
-    CompletableFuture<?> lookFor(Exchange exchange, EventLoop loop) {
-        return authenticator.lookFor(Authenticator.keyIn(header(exchange))).handleAsync((_, failure) -> {
-            if (failure != null && !(isDiagnostic(exchange) && allows(exchange))) throw Problem.of(failure);
-            if (!allows(exchange)) throw Problem.unauthorized("the API key in Authorization is not valid");
+    CompletableFuture<?> lookFor(Credential doubted, Route route, EventLoop loop) {
+        return authenticator.lookFor(doubted.key).handleAsync((_, failure) -> {
+            Credential now = judge(doubted.header, doubted.key);
+            if (failure != null && !(isDiagnostic(route) && now.allows(route))) throw Problem.of(failure);
+            if (!now.allows(route)) throw Problem.unauthorized("the API key in Authorization is not valid");
             return true;
         }, loop);
     }
 
-    private static boolean isDiagnostic(Exchange exchange) {
-        Route route = exchange.endpoint.route();
-        return route.method().equals(HttpMethod.GET) && DIAGNOSTIC_PATHS.contains(route.path());
-    }
-
-    static String header(Exchange exchange) {
-        String header = exchange.head.header(HttpHeaderNames.AUTHORIZATION);
-        if (header == null || !header.regionMatches(true, 0, Authenticator.SCHEME, 0, Authenticator.SCHEME.length())) {
-            throw Problem.unauthorized("send an API key in the header Authorization: Bearer <key>");
-        }
-        return header;
-    }
-
-    private Permission granted(String header) {
+    private Credential judge(byte[] header, String key) {
         long generation = authenticator.generation();
-        if (generation != lastGeneration || !isLast(header)) {
-            lastGranted = authenticator.permissionOf(Authenticator.keyIn(header));
-            lastHeader = header;
-            lastGeneration = generation;
-        }
-        return lastGranted;
+        return new Credential(header, key, authenticator.permissionOf(key), generation);
     }
 
-    /** Takes the same time wherever the headers differ, since callers behind a proxy share its connections. */
-    @SuppressWarnings("ReferenceEquality") // The calls of a stream share one header.
-    private boolean isLast(String header) {
-        String last = lastHeader;
-        if (last == header) return true;
-        if (last == null || last.length() != header.length()) return false;
-        int difference = 0;
-        for (int i = 0; i < header.length(); i++) {
-            difference |= last.charAt(i) ^ header.charAt(i);
-        }
-        return difference == 0;
+    private static boolean isDiagnostic(Route route) {
+        return route.method().equals(HttpMethod.GET) && DIAGNOSTIC_PATHS.contains(route.path());
     }
 }

@@ -11,10 +11,13 @@ sealed interface Head permits MessageHead, Call {
 
     /** A header that may be sent at most once. */
     @Nullable
-    String header(CharSequence name);
+    String header(Header name);
 
     /** A header that is a list, with the values of all its lines joined by commas. Empty if it was not sent. */
-    String listHeader(CharSequence name);
+    String listHeader(Header name);
+
+    /** Whether this is its one Authorization header. The time taken does not tell where the two differ. */
+    boolean isAuthorizedBy(byte[] authorization);
 
     /** How many bytes it took. */
     int size();

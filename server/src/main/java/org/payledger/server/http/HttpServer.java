@@ -48,7 +48,6 @@ public final class HttpServer implements AutoCloseable {
 
     private final Listener listener;
     private final Router router;
-    private final Authenticator authenticator;
     private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
     private final Handshakes handshakes = new Handshakes();
     private final Acceptor acceptor;
@@ -60,14 +59,14 @@ public final class HttpServer implements AutoCloseable {
             Authenticator authenticator, MeterRegistry registry) {
         this.listener = listener;
         this.router = new Router(routes, registry);
-        this.authenticator = authenticator;
         Limits limits = listener.limits();
         acceptor = new Acceptor(limits.connections());
         List<EventLoop> workers = new ArrayList<>();
         listener.workers().forEach(worker -> workers.add((EventLoop) worker));
         long memoryBytes = Math.max(LEAST_MEMORY_BYTES, limits.memoryBytes() / workers.size());
         for (EventLoop worker : workers) {
-            loops.put(worker, new Loop(worker, gateways.apply(worker), memoryBytes, limits.roomBytes()));
+            loops.put(worker, new Loop(worker, gateways.apply(worker), new Guard(authenticator), memoryBytes,
+                    limits.roomBytes()));
         }
         Gauge.builder("payledger.http.connections", acceptor, Acceptor::open).description("Open client connections")
                 .register(registry);
@@ -112,7 +111,7 @@ public final class HttpServer implements AutoCloseable {
 
     private void accept(SocketChannel channel) {
         Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
-        Connection connection = new Connection(channel, loop, router, new Guard(authenticator));
+        Connection connection = new Connection(channel, loop, router);
         if (acceptor.isOverLimit() && !loop.occupancy().closeOne(System.nanoTime())) {
             connection.turnAway(
                     Problem.overloaded("this node has " + listener.limits().connections() + " connections open"));

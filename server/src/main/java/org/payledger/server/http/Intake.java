@@ -1,34 +1,28 @@
 package org.payledger.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
-import java.util.Objects;
+import io.netty.handler.codec.http.HttpMethod;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a connection's bytes into whole requests, one at a time, and refuses those whose heads or bodies are wrong. Once
  * a request has opened a stream, the lines of its body take the place of requests.
  */
-final class Intake {
+final class Intake implements RequestReader.Sink {
     /** The socket is not read while this much waits to be parsed, or eight times as much of a body. */
     private static final int UNPARSED_BYTES = 32 << 10;
 
     private final Connection connection;
     private final Outbox outbox;
     private final Router router;
-    private @Nullable RequestReader reader;
+    private final RequestReader reader = new RequestReader();
     private @Nullable CallReader stream;
     /** The request whose body is arriving. If it has been refused already, the body is thrown away. */
     private @Nullable Exchange receiving;
     /** The whole request that has yet to start. */
     private @Nullable Exchange waiting;
     private @Nullable Problem turnedAway;
+    private boolean open;
     private boolean everRequested;
     private boolean lastRequestSeen;
     private boolean closeAfterNext;
@@ -44,17 +38,17 @@ final class Intake {
         this.router = router;
     }
 
-    void open(ChannelHandlerContext context) {
-        reader = new RequestReader(context);
+    void open() {
+        open = true;
     }
 
     boolean isOpen() {
-        return reader != null;
+        return open;
     }
 
-    /** Takes over the buffer. */
     void add(ByteBuf bytes) {
-        Objects.requireNonNull(reader).add(bytes);
+        if (everRequested && !reader.isMidRequest()) starvedNanos = connection.loop.nowNanos();
+        reader.add(bytes);
     }
 
     void turnAway(Problem reason) {
@@ -90,7 +84,7 @@ final class Intake {
 
     void started(Exchange exchange) {
         waiting = null;
-        if (exchange.opensStream()) stream = new CallReader(exchange.head);
+        if (exchange.opensStream()) stream = new CallReader(exchange.head());
     }
 
     void answered(Exchange exchange) {
@@ -100,11 +94,11 @@ final class Intake {
 
     /** Whether many requests are pipelined behind the one that waits. */
     boolean hasBacklog() {
-        return stream == null && unparsedBytes() > UNPARSED_BYTES / 4;
+        return stream == null && reader.unparsedBytes() > UNPARSED_BYTES / 4;
     }
 
     boolean wantsBytes() {
-        return unparsedBytes() < (receiving == null && stream == null ? 1 : 8) * UNPARSED_BYTES;
+        return reader.unparsedBytes() < (receiving == null && stream == null ? 1 : 8) * UNPARSED_BYTES;
     }
 
     boolean isStarved() {
@@ -117,72 +111,55 @@ final class Intake {
     }
 
     boolean hasReadAll() {
-        return receiving == null && unparsedBytes() == 0 && !unread;
+        return receiving == null && reader.unparsedBytes() == 0 && !unread;
     }
 
     /** Whether the caller has taken too long over a head or a body. */
     boolean isOverdue(Limits limits, long nowNanos) {
         long starvedFor = starved ? nowNanos - starvedNanos : 0;
         if (receiving != null) return starvedFor > limits.transferTimeout().toNanos();
-        boolean headIsDue = stream == null && (!everRequested || (reader != null && reader.isMidRequest()));
-        return headIsDue && starvedFor > limits.headTimeout().toNanos();
+        return (!everRequested || isMidHead()) && starvedFor > limits.headTimeout().toNanos();
     }
 
     /** Called once no more input can come. */
     void refuseUnfinished() {
-        if (receiving == null || receiving.response != null) return;
+        if (receiving == null || receiving.answered) return;
         receiving.keepAlive = false;
         connection.answer(receiving, Problem.invalid("the request ends before its body does").response());
     }
 
     long heldBytes() {
         Exchange upload = unstarted();
-        return (reader == null ? 0L : reader.heldBytes()) + (stream == null ? 0 : stream.heldBytes())
+        return (long) reader.heldBytes() + (stream == null ? 0 : stream.heldBytes())
                 + (upload == null ? 0 : upload.unstartedBytes());
     }
 
     /** Forgets the input that has arrived. */
     void discard() {
         receiving = null;
-        if (reader != null) reader.discard();
+        reader.discard();
     }
 
     void close() {
         discard();
-        if (waiting != null) waiting.dropBody();
+        if (waiting != null) waiting.release();
         waiting = null;
-        reader = null;
+        open = false;
         stream = null;
     }
 
     /** Parses until a request is whole and unanswered, and returns it. */
     @Nullable
     Exchange parse() {
-        for (int steps = 0; reader != null && mayParse(); steps++) {
+        for (int steps = 0; open && mayParse(); steps++) {
             if (steps == Connection.TURN_STEPS) {
                 connection.proceedSoon();
                 return null;
             }
-            HttpObject part = null;
-            try {
-                if (stream != null && nextCall(stream)) {
-                    if (waiting != null) return waiting;
-                    continue;
-                }
-                boolean wasMidRequest = reader.isMidRequest();
-                part = reader.next();
-                if (part == null) {
-                    if (!starved || (!wasMidRequest && reader.isMidRequest())) starvedNanos = System.nanoTime();
-                    starved = true;
-                    return null;
-                }
-                if (part instanceof HttpRequest head) begin(head);
-                if (part instanceof HttpContent content && receiving != null) receive(receiving, content);
-                if (part instanceof HttpContent content && stream != null) receiveCalls(stream, content);
-            } catch (Exception e) {
-                connection.fail(e);
-            } finally {
-                ReferenceCountUtil.release(part);
+            if (!(receiving != null ? receive(receiving) : stream != null ? nextCall(stream) : nextRequest())) {
+                if (!starved) starvedNanos = connection.loop.nowNanos();
+                starved = true;
+                return null;
             }
             if (waiting != null) return waiting;
         }
@@ -190,55 +167,103 @@ final class Intake {
         return null;
     }
 
+    /** Takes a piece of the body that is arriving. */
+    @Override
+    public void take(byte[] bytes, int from, int length) {
+        if (receiving == null || receiving.answered) return;
+        try {
+            receiving.append(bytes, from, length);
+        } catch (Problem problem) {
+            connection.answer(receiving, problem.response());
+        }
+    }
+
     private boolean mayParse() {
         return receiving != null || (waiting == null && !lastRequestSeen && connection.hasRoom());
     }
 
-    private void begin(HttpRequest head) {
-        MessageHead message = new MessageHead(head);
-        Exchange exchange = new Exchange(connection, message, router.unmatched(), System.nanoTime());
-        outbox.add(exchange);
-        receiving = exchange;
-        everRequested = true;
-        unread = head.decoderResult().isFailure();
-        starved = false;
-        boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
+    private boolean isMidHead() {
+        return receiving == null && stream == null && reader.unparsedBytes() > 0;
+    }
+
+    // Each step returns false if it needs more bytes.
+
+    private boolean nextRequest() {
+        MessageHead head;
         try {
-            message.check();
+            head = reader.nextHead();
+        } catch (Problem problem) {
+            giveUp(begin(null), problem);
+            return true;
+        }
+        if (head == null) return false;
+        Exchange exchange = begin(head);
+        exchange.isVersion10 = head.isVersion10();
+        exchange.wantsNoBody = head.method().equals(HttpMethod.HEAD);
+        boolean expectsContinue = head.expectsContinue();
+        if (reader.isInBody()) receiving = exchange;
+        try {
             if (turnedAway != null) throw turnedAway;
-            exchange.keepAlive = HttpUtil.isKeepAlive(head) && !closeAfterNext;
+            exchange.keepAlive = head.keepsAlive() && !closeAfterNext;
             router.match(exchange);
             if (exchange.opensStream()) {
                 // A stream has no end to wait for or to skip to, so it lines up at once, and is the connection's last request.
                 exchange.keepAlive = false;
                 unread = true;
-                if (message.isVersion10()) throw Problem.invalid("a stream needs HTTP/1.1");
+                if (head.isVersion10()) throw Problem.invalid("a stream needs HTTP/1.1");
                 receiving = null;
-                waiting = exchange;
             } else {
-                exchange.expectBody(HttpUtil.getContentLength(head, 0L));
+                exchange.expectBody(head.bodyLength());
             }
+            if (receiving == null) waiting = exchange;
             connection.identify(exchange);
             exchange.awaitsContinue = expectsContinue;
             if (expectsContinue) connection.proceedSoon();
         } catch (Problem problem) {
             // A caller that was waiting for leave may or may not send its body now, so the stream cannot be trusted.
             if (expectsContinue) exchange.keepAlive = false;
-            connection.answer(exchange, router.refusal(problem, message));
+            connection.answer(exchange, router.refusal(problem, head));
         }
-        if (!exchange.keepAlive && !isWaiting(exchange)) lastRequestSeen = true;
+        if (!exchange.keepAlive && !(exchange.opensStream() && isWaiting(exchange))) lastRequestSeen = true;
+        return true;
     }
 
-    /** Begins the stream's next call, or ends the stream. False if more of its body is needed. */
-    private boolean nextCall(CallReader calls) {
-        if (!calls.hasCall()) {
-            lastRequestSeen |= calls.isComplete();
-            return calls.isComplete();
-        }
-        starved = false;
-        Call call = new Call(calls);
-        Exchange exchange = new Exchange(connection, call, router.unmatched(), System.nanoTime());
+    private Exchange begin(@Nullable Head head) {
+        Exchange exchange = new Exchange(connection, head, router.unmatched(), connection.loop.nowNanos());
         outbox.add(exchange);
+        everRequested = true;
+        starved = false;
+        return exchange;
+    }
+
+    private boolean receive(Exchange exchange) {
+        try {
+            if (!reader.nextPiece(this)) return false;
+        } catch (Problem problem) {
+            giveUp(exchange, problem);
+            return true;
+        }
+        if (!reader.isInBody()) {
+            receiving = null;
+            starved = false;
+            if (open && !exchange.answered) waiting = exchange;
+        }
+        return true;
+    }
+
+    /** Nothing can be read after a request whose end is unknown. */
+    private void giveUp(Exchange exchange, Problem problem) {
+        discard();
+        exchange.keepAlive = false;
+        lastRequestSeen = true;
+        unread = true;
+        if (!exchange.answered) connection.answer(exchange, problem.response());
+    }
+
+    private boolean nextCall(CallReader calls) {
+        if (!calls.hasCall()) return receiveCalls(calls);
+        Call call = new Call(calls);
+        Exchange exchange = begin(call);
         waiting = exchange;
         try {
             calls.read(call, exchange);
@@ -251,37 +276,15 @@ final class Intake {
         return true;
     }
 
-    private void receiveCalls(CallReader calls, HttpContent content) {
-        if (content.decoderResult().isFailure()) {
-            lastRequestSeen = true;
-        } else {
-            calls.add(content.content(), content instanceof LastHttpContent);
-            unread = !calls.isComplete();
-        }
-    }
-
-    private void receive(Exchange exchange, HttpContent content) {
-        boolean last = content instanceof LastHttpContent;
-        if (last) {
-            receiving = null;
-            starved = false;
-        }
-        if (content.decoderResult().isFailure()) {
-            exchange.keepAlive = false;
-            lastRequestSeen = true;
-            unread = true;
-        }
-        if (exchange.response != null) return;
+    private boolean receiveCalls(CallReader calls) {
         try {
-            MessageHead.checkSyntax(content.decoderResult());
-            exchange.append(content.content());
-            if (last) waiting = exchange;
-        } catch (Problem problem) {
-            connection.answer(exchange, problem.response());
+            if (reader.isInBody()) return reader.nextPiece(calls);
+            lastRequestSeen = calls.isComplete();
+            calls.endBody();
+            unread = false;
+        } catch (Problem _) {
+            lastRequestSeen = true;
         }
-    }
-
-    private int unparsedBytes() {
-        return reader == null ? 0 : reader.unparsedBytes();
+        return true;
     }
 }

@@ -5,18 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.DateFormatter;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.Date;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Queue;
 import org.payledger.ledger.gateway.Gateway;
 
 /**
- * What the connections of one event loop share. Sockets only hand over bytes. Parsing, starting and answering are done
- * in <b>turns</b>, each a few milliseconds at most, between which the event loop polls and does its other work. Only
- * that loop changes this.
+ * What the connections of one event loop share. Parsing, starting and answering are done in <b>turns</b>, each a few
+ * milliseconds at most, between which the event loop polls and does its other work. While nothing waits for a turn, a
+ * small request starts as soon as it is read, when all that it touches is in the cache. Only that loop changes this.
  */
 final class Loop {
     private static final long KNOWN_SLICE_NANOS = MICROSECONDS.toNanos(1000);
@@ -25,12 +22,17 @@ final class Loop {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
     /** One turn in this many serves every lane, whatever is left of more urgent work. */
     private static final int TURNS_PER_CHANCE = 8;
-    private static final List<Lane> LANES = List.of(Lane.values());
+    /** The largest read that may be parsed at once, and how much may be between two turns. */
+    private static final int SMALL_READ_BYTES = 4 << 10;
+    private static final int AT_ONCE_BYTES = 256 << 10;
+    private static final Lane[] LANES = Lane.values();
 
     private final EventLoop eventLoop;
     private final Gateway gateway;
+    private final Guard guard;
+    private final AnswerWriter writer = new AnswerWriter();
     private final Occupancy occupancy;
-    private final List<Admission> lanes;
+    private final Admission[] lanes;
     /** Connections with something to parse or to send. */
     private final Queue<Connection> readyKnown = new ArrayDeque<>();
     private final Queue<Connection> readyStrangers = new ArrayDeque<>();
@@ -41,15 +43,17 @@ final class Loop {
     private boolean freeing;
     private boolean anyWaited;
     private long turnedNanos = System.nanoTime();
-    private long dateSecond;
-    private byte[] dateLine = {};
+    private long nowNanos = turnedNanos;
+    private int parsedAtOnce;
 
-    Loop(EventLoop eventLoop, Gateway gateway, long memoryBytes, int roomBytes) {
+    Loop(EventLoop eventLoop, Gateway gateway, Guard guard, long memoryBytes, int roomBytes) {
+        this.guard = guard;
         this.eventLoop = eventLoop;
         this.gateway = gateway;
         occupancy = new Occupancy(memoryBytes);
-        lanes = LANES.stream()
-                .map(lane -> new Admission(lane, roomBytes, memoryBytes / 4, System::nanoTime)).toList();
+        lanes = Arrays.stream(LANES)
+                .map(lane -> new Admission(lane, roomBytes, memoryBytes / 4, this::readClock))
+                .toArray(Admission[]::new);
     }
 
     EventLoop eventLoop() {
@@ -65,17 +69,45 @@ final class Loop {
     }
 
     Admission admission(Lane lane) {
-        return lanes.get(lane.ordinal());
+        return lanes[lane.ordinal()];
     }
 
-    /** The {@code Date} header of this turn's answers. */
-    byte[] dateLine() {
-        return dateLine;
+    Guard guard() {
+        return guard;
+    }
+
+    AnswerWriter writer() {
+        return writer;
+    }
+
+    long readClock() {
+        nowNanos = System.nanoTime();
+        return nowNanos;
+    }
+
+    /** The last reading of the clock, which is later than the last read from any socket. */
+    long nowNanos() {
+        return nowNanos;
+    }
+
+    /** Whether so many bytes from a socket may be parsed before the next turn, which then cannot be far off. */
+    boolean mayParseAtOnce(int bytes) {
+        if (bytes > SMALL_READ_BYTES || parsedAtOnce > AT_ONCE_BYTES) return false;
+        parsedAtOnce += bytes;
+        return true;
+    }
+
+    /** Whether a request may start without passing any that waits. Pages always wait for their turn. */
+    boolean needsNoLine(Lane lane) {
+        for (int earlier = 0; earlier <= lane.ordinal(); earlier++) {
+            if (lanes[earlier].hasWaiters()) return false;
+        }
+        return !lane.hasPages() && admission(lane).hasRoom();
     }
 
     /** May be stale when read from another thread. */
     long inFlightBytes() {
-        return occupancy.heldBytes() + lanes.stream().mapToLong(Admission::underWay).sum();
+        return occupancy.heldBytes() + Arrays.stream(lanes).mapToLong(Admission::underWay).sum();
     }
 
     /** Counts a change in what a connection holds. If that is too much, connections give way at once, perhaps this one. */
@@ -105,6 +137,7 @@ final class Loop {
     private void turn() {
         try {
             keepTime();
+            parsedAtOnce = 0;
             boolean forAll = ++turns % TURNS_PER_CHANCE == 0;
             proceed(readyKnown, KNOWN_SLICE_NANOS);
             proceed(readyStrangers, STRANGERS_SLICE_NANOS);
@@ -142,26 +175,19 @@ final class Loop {
         wake();
     }
 
-    private static void proceed(Queue<Connection> ready, long sliceNanos) {
-        long begun = System.nanoTime();
-        while (!ready.isEmpty() && System.nanoTime() - begun < sliceNanos) {
+    private void proceed(Queue<Connection> ready, long sliceNanos) {
+        for (long begun = nowNanos; !ready.isEmpty() && nowNanos - begun < sliceNanos; readClock()) {
             ready.remove().proceed();
         }
     }
 
-    @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
     private void keepTime() {
-        long now = System.nanoTime();
+        long now = readClock();
         // A pause of the whole process, as for loading classes, is no overload, so it does not use up anyone's wait.
         long elapsed = anyWaited ? Math.min(now - turnedNanos, 4 * TICK_NANOS) : now - turnedNanos;
         turnedNanos = now;
         for (Admission lane : lanes) {
             lane.advance(elapsed);
-        }
-        long millis = System.currentTimeMillis();
-        if (millis / 1000 != dateSecond) {
-            dateSecond = millis / 1000;
-            dateLine = ("Date: " + DateFormatter.format(new Date(millis)) + "\r\n").getBytes(StandardCharsets.US_ASCII);
         }
     }
 }

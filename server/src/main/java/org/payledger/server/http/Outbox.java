@@ -2,26 +2,31 @@ package org.payledger.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A connection's requests in the order in which their answers must leave. The calls of a stream join it only once they
- * are answered, so none waits for another. At most one write is under way.
+ * are answered, so none waits for another. An answer whose turn has come goes straight into the buffer of the next
+ * write. At most one write is under way.
  */
 final class Outbox {
     private static final int WRITE_BYTES = 128 << 10;
     /** A chunk's size is written last, so it always takes eight hex digits. */
     private static final int CHUNK_HEAD_BYTES = 10;
+    private static final int NO_CHUNK = -1;
 
     private final Channel channel;
-    private final Runnable written;
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
+    private final Connection connection;
+    private @Nullable Exchange first;
+    private @Nullable Exchange last;
+    private @Nullable ByteBuf next;
+    private int nextBytes;
+    private int chunkStart = NO_CHUNK;
+    private int lastChunkBytes;
     private long answeredBytes;
     private int writingBytes;
     private long wroteNanos = System.nanoTime();
@@ -30,65 +35,53 @@ final class Outbox {
     private boolean streaming;
     private boolean ended;
 
-    /** @param written called when a write that had to wait for the caller is over */
-    Outbox(Channel channel, Runnable written) {
+    Outbox(Channel channel, Connection connection) {
         this.channel = channel;
-        this.written = written;
+        this.connection = connection;
     }
 
     void add(Exchange exchange) {
-        if (exchange.head instanceof Call) {
+        if (exchange.isCall) {
             unansweredCalls++;
         } else {
-            exchanges.add(exchange);
+            append(exchange);
         }
     }
 
-    /** Notes that one of the requests now has its answer. */
-    void answered(Exchange exchange) {
-        answeredBytes += exchange.answeredBytes();
-        if (!(exchange.head instanceof Call)) return;
-        unansweredCalls--;
-        exchanges.add(exchange);
+    /** Takes the answer to one of the requests, which the writer has loaded. */
+    void answer(Exchange exchange, AnswerWriter writer) {
+        if (exchange.isCall) {
+            unansweredCalls--;
+            append(exchange);
+        }
+        if (exchange.equals(first) && hasRoom()) {
+            writeFirst(exchange, writer);
+        } else {
+            exchange.response = writer.keep();
+            answeredBytes += exchange.answeredBytes();
+        }
     }
 
-    /** Writes the answers at the front of the queue in one buffer, and returns whether more are ready. */
-    boolean send(byte[] dateLine) {
-        if (isBlocked() || ended) return false;
-        int bytes = readyBytes();
-        if (bytes > 0) {
-            ByteBuf out = channel.alloc().ioBuffer(bytes);
-            boolean chunk = streaming;
-            if (chunk) out.writeZero(CHUNK_HEAD_BYTES);
-            for (int left = bytes; left > 0 && !ended && streaming == chunk;) {
-                Exchange exchange = exchanges.remove();
-                left -= exchange.responseBytes();
-                answeredBytes -= exchange.answeredBytes();
-                exchange.writeResponse(out, dateLine);
-                streaming |= exchange.isOpenStream();
-                ended = !streaming && !exchange.keepAlive;
-            }
-            if (chunk) {
-                out.setCharSequence(0, HexFormat.of().toHexDigits(out.readableBytes() - CHUNK_HEAD_BYTES) + "\r\n",
-                        StandardCharsets.US_ASCII);
-                ByteBufUtil.writeAscii(out, "\r\n");
-            }
-            write(out);
+    /** Sends the answers whose turn has come in one write, and returns whether more are ready. */
+    boolean send(AnswerWriter writer) {
+        for (Exchange ready; (ready = first) != null && ready.response != null && hasRoom();) {
+            writer.load(ready, ready.response);
+            answeredBytes -= ready.answeredBytes();
+            writeFirst(ready, writer);
         }
-        Exchange next = exchanges.peek();
-        if (next == null || isBlocked() || ended) return false;
-        if (next.awaitsContinue && next.response == null) {
-            next.awaitsContinue = false;
-            write(Unpooled.wrappedBuffer(Exchange.CONTINUE));
+        if (first != null && first.awaitsContinue && !first.answered && hasRoom()) {
+            first.awaitsContinue = false;
+            reserve(AnswerWriter.CONTINUE.length).writeBytes(AnswerWriter.CONTINUE);
         }
-        return next.response != null;
+        if (next != null) flush(next);
+        return first != null && first.answered && hasRoom();
     }
 
     /** Ends the response of a stream, if there is one. The outbox must be empty. */
     void endStream() {
         if (!streaming || ended) return;
         ended = true;
-        write(ByteBufUtil.writeAscii(channel.alloc(), "0\r\n\r\n"));
+        flush(ByteBufUtil.writeAscii(channel.alloc(), "0\r\n\r\n"));
     }
 
     /** Whether the caller has yet to take the last write. */
@@ -96,22 +89,22 @@ final class Outbox {
         return writingBytes > 0;
     }
 
-    /** Whether an answer that closes the connection has been written. */
+    /** Whether an answer that closes the connection has been sent. */
     boolean hasEnded() {
-        return ended;
+        return ended && next == null;
     }
 
     boolean isEmpty() {
-        return exchanges.isEmpty() && unansweredCalls == 0 && !isBlocked();
+        return first == null && unansweredCalls == 0 && next == null && !isBlocked();
     }
 
     @Nullable
     Exchange last() {
-        return exchanges.peekLast();
+        return last;
     }
 
     long heldBytes() {
-        return answeredBytes + writingBytes;
+        return answeredBytes + nextBytes + writingBytes;
     }
 
     /** When the last write began, or else when the connection opened. */
@@ -120,32 +113,68 @@ final class Outbox {
     }
 
     void discard() {
-        exchanges.clear();
-        unansweredCalls = 0;
-        answeredBytes = 0;
-        writingBytes = 0;
+        if (next != null) next.release();
+        next = null;
+        first = last = null;
+        answeredBytes = unansweredCalls = nextBytes = writingBytes = 0;
         ended = true;
     }
 
-    private int readyBytes() {
-        int bytes = 0;
-        for (Exchange exchange : exchanges) {
-            if (exchange.response == null || bytes >= WRITE_BYTES) break;
-            bytes += exchange.responseBytes();
-        }
-        return bytes;
+    private boolean hasRoom() {
+        return nextBytes < WRITE_BYTES && !isBlocked() && !ended;
     }
 
-    private void write(ByteBuf out) {
+    private void append(Exchange exchange) {
+        if (last == null) {
+            first = exchange;
+        } else {
+            last.later = exchange;
+        }
+        last = exchange;
+    }
+
+    private void writeFirst(Exchange exchange, AnswerWriter writer) {
+        first = exchange.later;
+        // A dead request that has been promoted would keep all later ones from the young collector.
+        exchange.later = null;
+        if (first == null) last = null;
+        int bytes = writer.prepare(exchange, connection.loop.nowNanos());
+        if (streaming && chunkStart == NO_CHUNK) {
+            ByteBuf out = reserve(CHUNK_HEAD_BYTES + Math.max(bytes, lastChunkBytes) + 2);
+            chunkStart = out.writerIndex();
+            out.writeZero(CHUNK_HEAD_BYTES);
+        }
+        ByteBuf out = reserve(bytes);
+        writer.write(exchange, out);
+        nextBytes = out.writerIndex();
+        streaming |= writer.opensStream();
+        ended = !streaming && !exchange.keepAlive;
+    }
+
+    private ByteBuf reserve(int bytes) {
+        if (next == null) next = channel.alloc().ioBuffer(bytes);
+        return next;
+    }
+
+    private void flush(ByteBuf out) {
+        if (chunkStart != NO_CHUNK) {
+            int size = out.writerIndex() - chunkStart - CHUNK_HEAD_BYTES;
+            out.setCharSequence(chunkStart, HexFormat.of().toHexDigits(size) + "\r\n", StandardCharsets.US_ASCII);
+            ByteBufUtil.writeAscii(out, "\r\n");
+            lastChunkBytes = Math.min(size, WRITE_BYTES);
+            chunkStart = NO_CHUNK;
+        }
         int bytes = out.readableBytes();
-        wroteNanos = System.nanoTime();
+        next = null;
+        nextBytes = 0;
+        wroteNanos = connection.loop.nowNanos();
         ChannelFuture write = channel.writeAndFlush(out);
         if (write.isSuccess()) return;
         writingBytes = bytes;
         write.addListener(_ -> {
             writingBytes = 0;
             if (!write.isSuccess()) channel.close();
-            written.run();
+            connection.proceedSoon();
         });
     }
 }

@@ -6,7 +6,6 @@ import org.payledger.ledger.gateway.Invalid;
 import org.payledger.ledger.gateway.Unavailable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JsonGenerator;
 
 /** A refusal, sent as an RFC 9457 problem document. It has no stack trace, so that refusing stays cheap. */
 public final class Problem extends CompletionException implements Json.Body {
@@ -89,15 +88,15 @@ public final class Problem extends CompletionException implements Json.Body {
     }
 
     @Override
-    public void write(JsonGenerator json) {
-        json.writeStartObject();
-        json.writeStringProperty("type", "about:blank");
-        json.writeStringProperty("title", HttpResponseStatus.valueOf(status).reasonPhrase());
-        json.writeNumberProperty("status", status);
-        json.writeStringProperty("code", code);
-        json.writeStringProperty("detail", getMessage());
-        json.writeBooleanProperty("retryable", retryable());
-        json.writeEndObject();
+    public void write(JsonWriter json) {
+        json.startObject();
+        json.field("type", "about:blank");
+        json.field("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+        json.field("status", status);
+        json.field("code", code);
+        json.field("detail", getMessage());
+        json.field("retryable", retryable());
+        json.endObject();
     }
 
     @Override

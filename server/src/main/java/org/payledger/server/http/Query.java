@@ -7,14 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's query parameters. An empty value counts as absent. */
 public final class Query {
+    private static final Query NONE = new Query(Map.of());
+
     private final Map<String, List<String>> parameters;
 
+    private Query(Map<String, List<String>> parameters) {
+        this.parameters = parameters;
+    }
+
     /** Refuses unknown parameters, since ignoring a misspelt {@code as_of} would answer another question. */
-    Query(String uri, String... known) {
+    static Query of(String uri, String... known) {
+        if (uri.indexOf('?') < 0) return NONE;
+        Map<String, List<String>> parameters;
         try {
-            parameters = uri.indexOf('?') < 0
-                    ? Map.of()
-                    : QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri).parameters();
+            parameters = QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri).parameters();
         } catch (IllegalArgumentException e) {
             throw Problem.invalid("the query has a malformed percent escape");
         }
@@ -22,6 +28,7 @@ public final class Query {
             if (!List.of(known).contains(name)) throw Problem.invalid("unknown query parameter " + Problem.quote(name));
             if (values.size() > 1) throw Problem.invalid(Problem.quote(name) + " is repeated");
         });
+        return new Query(parameters);
     }
 
     public @Nullable String get(String name) {

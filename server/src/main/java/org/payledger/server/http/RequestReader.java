@@ -1,114 +1,138 @@
 package org.payledger.server.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Netty's parser, asked for one part of a request at a time. In a pipeline it would parse all that a socket gave, however
- * long that took and whether or not there was room for it. Here the rest waits as bytes.
+ * Cuts a connection's bytes into heads and the pieces of their bodies, one at a time and only when asked, so the rest
+ * waits as bytes. Once it has thrown a {@link Problem}, nothing more can be read.
  */
-final class RequestReader extends HttpRequestDecoder {
-    /** A parsed header takes about a hundred bytes however short it is, so their number needs its own limit. */
-    private static final class BoundedHeaders extends DefaultHttpHeaders {
-        @Override
-        public HttpHeaders add(CharSequence name, Object value) {
-            if (size() == Limits.HEADER_FIELDS) throw new TooLongHttpHeaderException();
-            return super.add(name, value);
-        }
+final class RequestReader extends Unparsed {
+    /** Takes a piece of a body, whose bytes will not change. */
+    interface Sink {
+        void take(byte[] bytes, int from, int length);
     }
 
-    private static final HttpHeadersFactory HEADERS = new HttpHeadersFactory() {
-        @Override
-        public HttpHeaders newHeaders() {
-            return new BoundedHeaders();
-        }
-
-        @Override
-        public HttpHeaders newEmptyHeaders() {
-            return new BoundedHeaders();
-        }
-    };
-    private static final HttpDecoderConfig CONFIG = new HttpDecoderConfig()
-            .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES).setMaxHeaderSize(Limits.HEADER_BYTES)
-            .setMaxChunkSize(Limits.LARGE_BODY_BYTES).setHeadersFactory(HEADERS).setTrailersFactory(HEADERS);
-
-    private final ChannelHandlerContext context;
-    private final List<Object> parsed = new ArrayList<>(2);
-    private ByteBuf input = Unpooled.EMPTY_BUFFER;
-    /** What the parser has taken since it last gave a part. */
-    private int takenBytes;
-    private boolean midRequest;
-
-    RequestReader(ChannelHandlerContext context) {
-        super(CONFIG);
-        this.context = context;
+    private enum Next {
+        HEAD, BODY, CHUNK_SIZE, CHUNK, CHUNK_END, TRAILER
     }
 
-    /** Takes over the buffer. */
-    void add(ByteBuf bytes) {
-        if (input.isReadable()) {
-            input = MERGE_CUMULATOR.cumulate(context.alloc(), input.discardSomeReadBytes(), bytes);
-        } else {
-            input.release();
-            input = bytes;
-        }
-    }
+    private static final int MOST_SIZE_DIGITS = 15;
 
-    /** The next head or piece of a body, to be released before the next call to {@link #add}; null if none is whole. */
+    private Next next = Next.HEAD;
+    /** What is left of the body or the chunk, or how much of the trailers has been skipped. */
+    private long count;
+    /** How many whole lines of a head have arrived, how long they are, and how long the first is. */
+    private int lines;
+    private int linesBytes;
+    private int firstLineBytes;
+
+    /** The next head, or null if it is not whole. */
     @Nullable
-    HttpObject next() throws Exception {
-        while (parsed.isEmpty() && input.isReadable()) {
-            int before = input.readableBytes();
-            midRequest = true;
-            decode(context, input, parsed);
-            takenBytes += before - input.readableBytes();
-            if (input.readableBytes() == before) break;
+    MessageHead nextHead() {
+        while (findLineFeed()) {
+            int length = lineLength(start + linesBytes);
+            searched++;
+            if (length == 0 && lines > 0) return takeHead();
+            if (length == 0) {
+                // Some clients send an empty line after a body.
+                skipTo(searched);
+            } else {
+                linesBytes = searched - start;
+                if (lines++ == 0) firstLineBytes = linesBytes;
+                checkHeadSize(linesBytes);
+            }
         }
-        if (!input.isReadable()) dropInput();
-        if (parsed.isEmpty()) return null;
-        takenBytes = 0;
-        HttpObject part = (HttpObject) parsed.removeFirst();
-        if (part instanceof LastHttpContent) midRequest = false;
-        return part;
+        checkHeadSize(unparsedBytes());
+        return null;
     }
 
-    /** Whether some of a request has been parsed, and not all. */
+    /** Takes one step through a body, which may yield a piece. False if it needs more bytes first. */
+    boolean nextPiece(Sink sink) {
+        if (next == Next.BODY || next == Next.CHUNK) {
+            int length = (int) Math.min(count, unparsedBytes());
+            if (length == 0) return false;
+            byte[] piece = bytes;
+            int from = start;
+            skipTo(from + length);
+            count -= length;
+            if (count == 0) next = next == Next.BODY ? Next.HEAD : Next.CHUNK_END;
+            sink.take(piece, from, length);
+            return true;
+        }
+        boolean whole = findLineFeed();
+        if (count + (searched - start) > Limits.HEADER_BYTES) throw tooLarge();
+        if (whole) takeFramingLine();
+        return whole;
+    }
+
+    /** Whether a head has been given, and its body has not ended. */
+    boolean isInBody() {
+        return next != Next.HEAD;
+    }
+
+    /** Whether some of a request has arrived, and not all of it has been given. */
     boolean isMidRequest() {
-        return midRequest;
+        return isInBody() || unparsedBytes() > 0;
     }
 
-    int unparsedBytes() {
-        return input.readableBytes();
+    private MessageHead takeHead() {
+        MessageHead head = new MessageHead(bytes, start, searched);
+        long length = head.bodyLength();
+        skipTo(searched);
+        lines = linesBytes = firstLineBytes = 0;
+        count = Math.max(0, length);
+        next = length == MessageHead.CHUNKED ? Next.CHUNK_SIZE : length > 0 ? Next.BODY : Next.HEAD;
+        return head;
     }
 
-    /** About how much memory this holds. Parsed headers are several times the size of their text. */
-    int heldBytes() {
-        return input.capacity() + 4 * takenBytes;
+    private void takeFramingLine() {
+        int length = lineLength(start);
+        if (Words.control(bytes, start) != start + length) throw MessageHead.malformed();
+        if (next == Next.CHUNK_SIZE) {
+            count = chunkSize();
+            next = count > 0 ? Next.CHUNK : Next.TRAILER;
+        } else if (next == Next.CHUNK_END) {
+            if (length > 0) throw MessageHead.malformed();
+            next = Next.CHUNK_SIZE;
+        } else {
+            count += length + 2;
+            if (length == 0) next = Next.HEAD;
+        }
+        skipTo(searched + 1);
     }
 
-    /** Forgets all input. Nothing more can be parsed after this. */
-    void discard() {
-        dropInput();
-        parsed.forEach(ReferenceCountUtil::release);
-        parsed.clear();
-        takenBytes = 0;
+    /** A chunk's extensions mean nothing here. */
+    private long chunkSize() {
+        long size = 0;
+        int at = start;
+        for (; HexFormat.isHexDigit(bytes[at]) && at - start < MOST_SIZE_DIGITS; at++) {
+            size = size << 4 | HexFormat.fromHexDigit(bytes[at]);
+        }
+        if (at == start) throw MessageHead.malformed();
+        while (bytes[at] == ' ' || bytes[at] == '\t') {
+            at++;
+        }
+        if (bytes[at] != '\r' && bytes[at] != ';') throw MessageHead.malformed();
+        return size;
     }
 
-    private void dropInput() {
-        input.release();
-        input = Unpooled.EMPTY_BUFFER;
+    /** The length of the line whose line feed has been found, without its CRLF. */
+    private int lineLength(int from) {
+        if (searched == from || bytes[searched - 1] != '\r') throw MessageHead.malformed();
+        return searched - 1 - from;
+    }
+
+    private void checkHeadSize(int size) {
+        int first = lines == 0 ? size : firstLineBytes;
+        if (first > Limits.REQUEST_LINE_BYTES + 2 || size - first > Limits.HEADER_BYTES + 2 * lines
+                || lines > Limits.HEADER_FIELDS + 1) {
+            throw tooLarge();
+        }
+    }
+
+    private static Problem tooLarge() {
+        return Problem.tooLarge("the request line may have " + Limits.REQUEST_LINE_BYTES + " bytes, and the headers "
+                + Limits.HEADER_BYTES + " bytes in " + Limits.HEADER_FIELDS + " fields");
     }
 }

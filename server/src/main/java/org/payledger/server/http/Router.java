@@ -63,15 +63,16 @@ final class Router {
 
     /** Gives a request its endpoint, parameter and lane. */
     void match(Exchange exchange) {
-        String path = pathOf(exchange.head.uri());
+        exchange.uri = exchange.head().uri();
+        String path = pathOf(exchange.uri);
         Map<HttpMethod, Endpoint> endpoints = literals.get(path);
         if (endpoints == null) {
             Template template = templateOf(path);
             endpoints = template.endpoints();
             exchange.parameter = decode(template.segmentOf(path));
         }
-        exchange.endpoint = choose(endpoints, exchange.head.method());
-        exchange.lane = exchange.endpoint.route().lane().apply(exchange.head.uri());
+        exchange.endpoint = choose(endpoints, exchange.head().method());
+        exchange.lane = exchange.endpoint.route().lane().apply(exchange.uri);
     }
 
     /** The answer to a request that is refused for its head. A 405 must say which methods are allowed. */

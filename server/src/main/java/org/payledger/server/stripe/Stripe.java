@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;
 import org.payledger.server.healing.Remote;
+import org.payledger.server.http.Header;
 import org.payledger.server.http.Json;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
@@ -39,8 +40,9 @@ public final class Stripe implements AutoCloseable {
     /** An event that became an exception is acknowledged too: Stripe disables an endpoint that keeps refusing. */
     public void addTo(Routes routes) {
         routes.postLarge("/v1/notifications/stripe", Permission.PUBLIC, request -> {
-            signature.verify(request.header("Stripe-Signature"), request.body());
-            JsonNode event = parse(request.body());
+            byte[] body = request.body();
+            signature.verify(request.header(Header.STRIPE_SIGNATURE), body);
+            JsonNode event = parse(body);
             var ledger = new BackgroundGateway(request.gateway(), request.eventLoop());
             return CompletableFuture.completedFuture(event).thenCompose(_ -> events.apply(event, ledger))
                     .exceptionallyCompose(failure -> refuse(event, Problem.of(failure), ledger))

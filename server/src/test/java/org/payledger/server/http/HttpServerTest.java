@@ -57,6 +57,37 @@ class HttpServerTest extends ServerFixture {
     }
 
     @Test
+    void readsRequestsWhereverTheirBytesAreCut() {
+        String requests = """
+
+                POST /echo HTTP/1.1
+                hOST:t
+                X:\ta\tb\s
+                content-length:\t2\s
+
+                ab
+                POST /echo HTTP/1.1
+                Host: t
+                Transfer-Encoding: Chunked
+
+                0A;name="value"
+                0123456789
+                1
+                !
+                0
+                Trailer: x
+
+                """.replace("\n", "\r\n");
+        Wire wire = connect();
+        for (int cut = 1; cut < requests.length(); cut++) {
+            wire.send(requests.substring(0, cut));
+            loops.submit(() -> {}).syncUninterruptibly();
+            wire.send(requests.substring(cut));
+            assertThat(List.of(wire.read().body(), wire.read().body())).containsExactly("ab", "0123456789!");
+        }
+    }
+
+    @Test
     void refusesALargeBodyBeforeItArrivesAndKeepsTheConnection() {
         Wire wire = connect().send("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 100000\r\n\r\n");
         assertThat(wire.read().text("code")).isEqualTo("too_large");
@@ -75,7 +106,17 @@ class HttpServerTest extends ServerFixture {
             "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 99999999999999999999\r\n\r\n",
             "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
             "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
-            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"})
+            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
+            "GET /wait HTTP/1.1\nHost: t\n\n", "GET /wait HTTP/1.1\r\nHost: t\rX: y\r\n\r\n",
+            "GET /wait HTTP/1.1\r\nHost: t\r\nX: y\r\n z\r\n\r\n", "GET  /wait HTTP/1.1\r\nHost: t\r\n\r\n",
+            "GET /wait HTTP/1.1\r\nHost: t\r\nX: \0\r\n\r\n", "GET /wait HTTP/1.11\r\nHost: t\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length : 1\r\n\r\na",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: +1\r\n\r\na",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length:\r\n\r\n",
+            "POST /echo HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nab\r\n0\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n1;x\na\r\n0\r\n\r\n",
+            "POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n10000000000000001\r\na\r\n"})
     void refusesMalformedHttpAndCloses(String request) throws IOException {
         Wire wire = connect().send(request);
         assertThat(wire.read().text("code")).isEqualTo("invalid_request");

@@ -1,0 +1,126 @@
+package org.payledger.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.stream.IntStream;
+
+/**
+ * Writes the answers of one event loop, as HTTP responses or as the lines of a stream. It holds one answer at a time,
+ * from {@link #load} until that is either written or kept.
+ */
+final class AnswerWriter {
+    static final Response STREAM_OPENED = new Response(200, "application/x-ndjson", new byte[0]);
+    static final byte[] CONTINUE = ascii("HTTP/1.1 100 Continue\r\n\r\n");
+    private static final byte[][] STATUS_LINES = IntStream.range(0, 600)
+            .mapToObj(status -> ascii("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"))
+            .toArray(byte[][]::new);
+    private static final byte[] LENGTH = ascii("\r\nContent-Length: ");
+    private static final byte[] ID = ascii("{\"id\":");
+    private static final byte[] STATUS = ascii(",\"status\":");
+    private static final byte[] FIRST = ascii(",\"replayed\":false,\"body\":");
+    private static final byte[] REPLAYED = ascii(",\"replayed\":true,\"body\":");
+    private static final int END_OF_LINE = '}' << Byte.SIZE | '\n';
+    private static final Response NOT_JSON = Problem.invalid("'path' must be one that answers with JSON").response();
+    private static final long DATE_NANOS = MILLISECONDS.toNanos(200);
+
+    private final JsonWriter json = new JsonWriter();
+    private final Output head = new Output();
+    private Response response = STREAM_OPENED;
+    private byte[] body = {};
+    private int bodyLength;
+    /** The {@code Date} header, and the name of the one that follows it. */
+    private byte[] dateAndType = {};
+    private long datedNanos = System.nanoTime() - DATE_NANOS;
+
+    /** Takes an answer, and returns its status. */
+    int load(Exchange exchange, Response answer) {
+        Json.Body document = answer.document();
+        if (document == null) {
+            boolean isJson = answer.contentType().equals(Response.JSON)
+                    || answer.contentType().equals(Response.PROBLEM);
+            response = isJson || !exchange.isCall ? answer : NOT_JSON;
+            body = response.body();
+            bodyLength = body.length;
+            return response.status();
+        }
+        try {
+            Output text = json.render(document);
+            response = answer;
+            body = text.array();
+            bodyLength = text.size();
+            return answer.status();
+        } catch (RuntimeException failure) {
+            return load(exchange, Problem.of(failure).response());
+        }
+    }
+
+    int bodyLength() {
+        return bodyLength;
+    }
+
+    /** Whether the answer is only a head, which the answers of a stream's calls follow. */
+    boolean opensStream() {
+        return response.equals(STREAM_OPENED);
+    }
+
+    /** The answer with a body of its own, to be loaded again when its turn has come. */
+    Response keep() {
+        return response.document() == null ? response : response.withBody(Arrays.copyOf(body, bodyLength));
+    }
+
+    /** Makes what goes before the body, and returns about how many bytes {@link #write} needs. */
+    int prepare(Exchange exchange, long nowNanos) {
+        head.clear();
+        if (exchange.isCall) {
+            prepareLine(exchange.callId);
+        } else {
+            prepareHead(exchange, nowNanos);
+        }
+        return head.size() + bodyLength + (exchange.isCall ? Short.BYTES : 0);
+    }
+
+    void write(Exchange exchange, ByteBuf out) {
+        out.writeBytes(head.array(), 0, head.size());
+        if (!exchange.wantsNoBody) out.writeBytes(body, 0, bodyLength);
+        if (exchange.isCall) out.writeShort(END_OF_LINE);
+    }
+
+    /** No JSON that the server makes has a line break. */
+    private void prepareLine(long id) {
+        if (id == Exchange.NO_ID) {
+            head.put(ID).putLatin1("null");
+        } else {
+            head.put(ID).putDecimal(id);
+        }
+        head.put(STATUS).putDecimal(response.status()).put(response.isReplay() ? REPLAYED : FIRST);
+    }
+
+    @SuppressWarnings("JavaUtilDate") // Netty's formatter takes nothing else.
+    private void prepareHead(Exchange exchange, long nowNanos) {
+        if (nowNanos - datedNanos >= DATE_NANOS) {
+            datedNanos = nowNanos;
+            dateAndType = ascii("Date: " + DateFormatter.format(new Date()) + "\r\nContent-Type: ");
+        }
+        if (opensStream() && exchange.awaitsContinue) head.put(CONTINUE);
+        head.put(STATUS_LINES[response.status()]).put(dateAndType).putLatin1(response.contentType());
+        if (opensStream()) {
+            head.putLatin1("\r\nTransfer-Encoding: chunked");
+        } else {
+            head.put(LENGTH).putDecimal(bodyLength);
+        }
+        head.put('\r').put('\n').putLatin1(response.headers());
+        if (!exchange.keepAlive) head.putLatin1("Connection: close\r\n");
+        if (exchange.keepAlive && exchange.isVersion10) head.putLatin1("Connection: keep-alive\r\n");
+        head.put('\r').put('\n');
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(US_ASCII);
+    }
+}

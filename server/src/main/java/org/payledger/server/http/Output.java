@@ -1,0 +1,91 @@
+package org.payledger.server.http;
+
+import java.util.Arrays;
+
+/** A growing array of text, which is used again and again, and so stays in the processor's cache. */
+final class Output {
+    private static final int FIRST_BYTES = 1 << 10;
+    private static final int KEPT_BYTES = 1 << 20;
+    private static final int LONGEST_NUMBER = 20;
+
+    private byte[] bytes = new byte[FIRST_BYTES];
+    private int size;
+
+    Output clear() {
+        if (bytes.length > KEPT_BYTES) bytes = new byte[FIRST_BYTES];
+        size = 0;
+        return this;
+    }
+
+    int size() {
+        return size;
+    }
+
+    byte[] toArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** The array that holds the text, until more is put. */
+    byte[] array() {
+        return bytes;
+    }
+
+    Output put(char ascii) {
+        reserve(1);
+        bytes[size++] = (byte) ascii;
+        return this;
+    }
+
+    Output put(byte[] text) {
+        reserve(text.length);
+        System.arraycopy(text, 0, bytes, size, text.length);
+        size += text.length;
+        return this;
+    }
+
+    /** Each character becomes one byte. */
+    @SuppressWarnings("deprecation") // No other method copies a string's bytes into an array that exists.
+    Output putLatin1(String text) {
+        reserve(text.length());
+        text.getBytes(0, text.length(), bytes, size);
+        size += text.length();
+        return this;
+    }
+
+    /** Puts text in double quotes, and returns true, if it is ASCII that JSON would not escape. */
+    boolean putIfPlain(String text) {
+        int length = text.length();
+        reserve(length + 2);
+        byte[] out = bytes;
+        int from = size + 1;
+        for (int i = 0; i < length; i++) {
+            char c = text.charAt(i);
+            if (c < ' ' || c > '~' || c == '"' || c == '\\') return false;
+            out[from + i] = (byte) c;
+        }
+        out[from - 1] = '"';
+        out[from + length] = '"';
+        size += length + 2;
+        return true;
+    }
+
+    Output putDecimal(long number) {
+        reserve(LONGEST_NUMBER);
+        if (number < 0) bytes[size++] = '-';
+        // Negative numbers reach one further than positive ones.
+        long rest = number < 0 ? number : -number;
+        int digits = 1;
+        for (long bound = -10; digits < LONGEST_NUMBER - 1 && rest <= bound; bound *= 10) {
+            digits++;
+        }
+        for (int at = size + digits - 1; at >= size; at--, rest /= 10) {
+            bytes[at] = (byte) ('0' - rest % 10);
+        }
+        size += digits;
+        return this;
+    }
+
+    private void reserve(int more) {
+        if (bytes.length - size < more) bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+    }
+}

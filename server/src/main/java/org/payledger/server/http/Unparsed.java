@@ -1,0 +1,64 @@
+package org.payledger.server.http;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/**
+ * Bytes that have arrived and are yet to be parsed. What is parsed is read where it lies, so nothing here is ever
+ * overwritten: bytes are appended, or go to a new array. With none left, it holds no memory.
+ */
+abstract class Unparsed {
+    private static final byte[] EMPTY = {};
+
+    byte[] bytes = EMPTY;
+    /** Where the unparsed bytes start, how far they are known to have no line feed, and where they end. */
+    int start;
+    int searched;
+    int end;
+
+    final void add(ByteBuf more) {
+        int length = more.readableBytes();
+        reserve(length);
+        more.getBytes(more.readerIndex(), bytes, end, length);
+        end += length;
+    }
+
+    final void add(byte[] more, int from, int length) {
+        reserve(length);
+        System.arraycopy(more, from, bytes, end, length);
+        end += length;
+    }
+
+    final int unparsedBytes() {
+        return end - start;
+    }
+
+    final int heldBytes() {
+        return bytes.length;
+    }
+
+    /** Moves {@link #searched} to the next line feed, and returns whether there is one. */
+    final boolean findLineFeed() {
+        searched = Words.lineFeed(bytes, searched, end);
+        return searched < end;
+    }
+
+    final void skipTo(int index) {
+        start = searched = index;
+        if (start == end) discard();
+    }
+
+    final void discard() {
+        bytes = EMPTY;
+        start = searched = end = 0;
+    }
+
+    private void reserve(int length) {
+        if (end + length <= bytes.length) return;
+        int kept = end - start;
+        bytes = kept == 0 ? new byte[length] : Arrays.copyOfRange(bytes, start, start + 2 * kept + length);
+        searched -= start;
+        start = 0;
+        end = kept;
+    }
+}

@@ -1,0 +1,78 @@
+package org.payledger.server.http;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Searches text eight bytes at a time. A test of a word gives its <b>hits</b>: the top bit of the first byte that
+ * passes is set, and none before it. Later bits mean nothing.
+ */
+final class Words {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101_0101_0101_0101L;
+    private static final long TOPS = 0x8080_8080_8080_8080L;
+    private static final char DELETE = 0x7F;
+
+    private Words() {}
+
+    /** The word at an index, with zeros for what lies beyond the array. */
+    static long at(byte[] bytes, int index) {
+        if (index <= bytes.length - Long.BYTES) return (long) LONGS.get(bytes, index);
+        long word = 0;
+        for (int i = bytes.length - 1; i >= index; i--) {
+            word = word << Byte.SIZE | (bytes[i] & 0xFF);
+        }
+        return word;
+    }
+
+    static long below(long word, char limit) {
+        return (word - ONES * limit) & ~word & TOPS;
+    }
+
+    static long equalTo(long word, char wanted) {
+        return below(word ^ (ONES * wanted), (char) 1);
+    }
+
+    static long beyondAscii(long word) {
+        return word & TOPS;
+    }
+
+    /** Where in its word the first hit is, or 8 if there is none. */
+    static int first(long hits) {
+        return Long.numberOfTrailingZeros(hits) >>> 3;
+    }
+
+    /** The index of the first control character other than a tab. There must be one. */
+    static int control(byte[] bytes, int from) {
+        for (int at = from;;) {
+            long word = at(bytes, at);
+            long hits = below(word, ' ') | equalTo(word, DELETE);
+            at += first(hits);
+            if (hits != 0 && bytes[at++] != '\t') return at - 1;
+        }
+    }
+
+    /** Whether some bytes are the same as a secret's. The time taken does not tell where they differ. */
+    static boolean isSame(byte[] bytes, int from, int length, byte[] secret) {
+        if (length != secret.length) return false;
+        long difference = 0;
+        int at = 0;
+        for (; at <= length - Long.BYTES; at += Long.BYTES) {
+            difference |= at(bytes, from + at) ^ at(secret, at);
+        }
+        for (; at < length; at++) {
+            difference |= bytes[from + at] ^ secret[at];
+        }
+        return difference == 0;
+    }
+
+    /** The index of the first line feed, or else {@code to}. */
+    static int lineFeed(byte[] bytes, int from, int to) {
+        for (int at = from; at < to; at += Long.BYTES) {
+            long hits = equalTo(at(bytes, at), '\n');
+            if (hits != 0) return Math.min(to, at + first(hits));
+        }
+        return to;
+    }
+}
