@@ -4,9 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.runtime.Loop;
@@ -25,21 +23,13 @@ final class CrossCheck {
         static final Codec<Report> CODEC = Codec.of(Report.class);
     }
 
-    /** The other nodes. */
-    interface Peers {
-        int self();
-
-        /** Gives a report, and gets that node's own. It completes on the caller's loop. */
-        CompletableFuture<Report> exchange(int node, Report own);
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(CrossCheck.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long NEVER = Long.MAX_VALUE;
 
     private final int shard;
     private final Loop loop;
-    private final Peers peers;
+    private final DigestPeers peers;
     private final Replica<?> replica;
     private final Map<Integer, Digests> others = new HashMap<>();
     private Digests own = new Digests();
@@ -48,7 +38,7 @@ final class CrossCheck {
     private long confirmedTime = -1;
     private boolean asking;
 
-    CrossCheck(int shard, Loop loop, Peers peers, Replica<?> replica) {
+    CrossCheck(int shard, Loop loop, DigestPeers peers, Replica<?> replica) {
         this.shard = shard;
         this.loop = loop;
         this.peers = peers;
@@ -81,13 +71,13 @@ final class CrossCheck {
         if (!asking) ask();
     }
 
-    Report report() {
-        return new Report(shard, replica.status().forcedQuorums(), own.encode());
+    byte[] report() {
+        return Report.CODEC.encode(new Report(shard, replica.status().forcedQuorums(), own.encode()));
     }
 
-    void receive(int node, @Nullable Report report) {
+    void receive(int node, Report report) {
         List<Integer> voters = replica.status().members();
-        if (report == null || report.forcedQuorums != replica.status().forcedQuorums() || !voters.contains(node))
+        if (report.forcedQuorums != replica.status().forcedQuorums() || !voters.contains(node))
             return;
         Digests theirs = Digests.decode(report.digests);
         others.put(node, theirs);
@@ -106,9 +96,10 @@ final class CrossCheck {
         if (inDispute()) count(voters);
         asking = inDispute();
         if (!asking) return;
-        Report report = report();
+        byte[] report = report();
         for (int node : voters) {
-            if (node != peers.self()) peers.exchange(node, report).thenAccept(answer -> receive(node, answer));
+            if (node != peers.self())
+                peers.exchange(node, report).thenAccept(answer -> receive(node, Report.CODEC.decode(answer)));
         }
         loop.schedule(RETRY_NANOS, this::ask);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -16,7 +17,6 @@ import org.payledger.consensus.Consensus;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.Shard;
-import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.config.NodeDirectory;
@@ -34,12 +34,12 @@ public final class Hosts {
     private final IntSupplier clusterVersion;
     private final Loops loops;
     private final MeterRegistry registry;
-    private final DigestExchange digests;
+    private final DigestPeers digests;
     private final Map<Integer, ShardHost> open = new ConcurrentSkipListMap<>();
 
     /** Takes over the consensus, and closes it in the end. */
     public Hosts(NodeDirectory directory, Consensus consensus, Storage storage, ShardHost.Clock clock,
-            IntSupplier clusterVersion, Loops loops, Network network, MeterRegistry registry) {
+            IntSupplier clusterVersion, Loops loops, DigestPeers digests, MeterRegistry registry) {
         this.clusterVersion = clusterVersion;
         this.loops = loops;
         this.directory = directory;
@@ -47,8 +47,7 @@ public final class Hosts {
         this.storage = storage;
         this.clock = clock;
         this.registry = registry;
-        digests = new DigestExchange(network);
-        digests.serve(open::get);
+        this.digests = digests;
     }
 
     public @Nullable ShardHost get(int shard) {
@@ -57,6 +56,14 @@ public final class Hosts {
 
     public Collection<ShardHost> all() {
         return open.values();
+    }
+
+    /** Takes another node's report of its digests, and hands over this one's. Returns false if it has no such replica. */
+    public boolean exchangeDigests(int node, byte[] report, Consumer<byte[]> answer) {
+        CrossCheck.Report theirs = CrossCheck.Report.CODEC.decode(report);
+        ShardHost host = open.get(theirs.shard());
+        if (host != null) host.exchange(node, theirs, answer);
+        return host != null;
     }
 
     /** See {@link Consensus#found(int, List, boolean)}. */

@@ -62,7 +62,7 @@ public final class ShardHost {
     private volatile boolean suspect;
 
     ShardHost(int number, Loop loop, ShardState state, Clock clock, IntSupplier clusterVersion,
-            DistributionSummary entryBytes, CrossCheck.Peers peers,
+            DistributionSummary entryBytes, DigestPeers peers,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
@@ -174,7 +174,7 @@ public final class ShardHost {
     }
 
     /** Takes another replica's report, and hands over this one's. */
-    void exchange(int node, CrossCheck.Report theirs, Consumer<CrossCheck.Report> answer) {
+    void exchange(int node, CrossCheck.Report theirs, Consumer<byte[]> answer) {
         loop.enter(() -> {
             answer.accept(crossCheck.report());
             crossCheck.receive(node, theirs);

@@ -73,10 +73,11 @@ public final class Node {
         maps = environment.maps();
         loop = loops.first();
         clock = new MedianClock(network.self(), loop::wallMicros, loop::nanoTime);
+        var digests = new DigestExchange(network);
         hosts = new Hosts(environment.directory(), Consensus.start(environment.consensus(), network, loops),
                 environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
-                maps::clusterVersion, loops, network,
-                environment.registry());
+                maps::clusterVersion, loops, digests, environment.registry());
+        digests.serve(hosts);
         maps.overruleAfter(() -> forcedQuorumsAsSoleVoter(network.self()));
         routing = new Routing(network, loops, hosts::get,
                 shard -> shard == 0 && maps.isRegisterOverruled() ? null : hosts.get(shard), environment.chart());

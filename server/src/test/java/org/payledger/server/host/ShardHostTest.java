@@ -30,7 +30,6 @@ import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.runtime.Loop;
-import org.payledger.simulator.SimulatedProcess;
 import org.payledger.simulator.Simulation;
 import org.payledger.storage.Storage;
 
@@ -39,8 +38,7 @@ class ShardHostTest {
     private static final int FIRST_TAG = 1 + Long.BYTES;
 
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedProcess process = simulation.machine(0).start(1);
-    private final Loop loop = process.loops().first();
+    private final Loop loop = simulation.machine(0).start(1).loops().first();
     private final Storage storage = Storage.create(16 << 20);
     private final ShardState state;
     private final ShardHost host;
@@ -51,7 +49,7 @@ class ShardHostTest {
                 store -> new Shard(0, LedgerRules.defaults(1), SlotMap.even(1), store));
         state.restore(null);
         host = new ShardHost(0, loop, state, (_, _) -> OptionalLong.of(1), RuleVersion.LATEST::number,
-                new SimpleMeterRegistry().summary("entries"), new DigestExchange(process.network()),
+                new SimpleMeterRegistry().summary("entries"), new NoPeers(),
                 LoneLeader::new);
     }
 
@@ -107,6 +105,18 @@ class ShardHostTest {
 
     private static byte[] withUnknownTag(byte[] frame) {
         return ByteBuffer.wrap(frame.clone()).put(FIRST_TAG, (byte) 255).array();
+    }
+
+    private record NoPeers() implements DigestPeers {
+        @Override
+        public int self() {
+            return 0;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> exchange(int node, byte[] report) {
+            throw new AssertionError("a lone replica has nobody to differ from");
+        }
     }
 
     /** Commits and applies each entry at once. */

@@ -1,0 +1,11 @@
+package org.payledger.server.host;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The other nodes, as replicas whose digests differ need them. */
+public interface DigestPeers {
+    int self();
+
+    /** Gives a report to a node's {@link Hosts#exchangeDigests}, and gets its own. It completes on the caller's loop. */
+    CompletableFuture<byte[]> exchange(int node, byte[] report);
+}
