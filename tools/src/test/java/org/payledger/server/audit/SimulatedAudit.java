@@ -11,10 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
-import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Ids;
-import org.payledger.server.host.Hosts;
-import org.payledger.server.host.ShardHost;
 import org.payledger.storage.DamagedStore;
 
 /**
@@ -30,19 +27,12 @@ public final class SimulatedAudit {
     private final Map<Integer, Watch> watches = new TreeMap<>();
 
     /** @param await runs the simulation until a future is done, and returns one that is */
-    public SimulatedAudit(int node, Site real, Hosts hosts, UnaryOperator<CompletableFuture<?>> await) {
+    public SimulatedAudit(int node, Site real, UnaryOperator<CompletableFuture<?>> await) {
         this.node = node;
         site = (Site) Proxy.newProxyInstance(Site.class.getClassLoader(), new Class<?>[]{Site.class},
                 (_, method, given) -> switch (method.getName()) {
-                    case "view", "checkFiles" -> await.apply((CompletableFuture<?>) method.invoke(real, given));
-                    case "takeReplacedRows" -> {
-                        ShardHost host = hosts.get((int) given[0]);
-                        yield host == null
-                                ? false
-                                : await.apply(host.locally(
-                                        (ledger, _) -> ledger.takeReplacedRows((long) given[1], (Encoder) given[2])))
-                                        .join();
-                    }
+                    case "view", "checkFiles", "takeReplacedRows" ->
+                        await.apply((CompletableFuture<?>) method.invoke(real, given));
                     default -> method.invoke(real, given);
                 });
     }

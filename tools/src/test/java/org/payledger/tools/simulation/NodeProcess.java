@@ -164,7 +164,7 @@ final class NodeProcess {
     }
 
     SimulatedAudit newAudit(UnaryOperator<CompletableFuture<?>> await) {
-        return new SimulatedAudit(id, new AuditSite(maps, node().hosts(), node().background()), node().hosts(), await);
+        return new SimulatedAudit(id, new AuditSite(maps, node().hosts(), node().background()), await);
     }
 
     CompletableFuture<ClusterMap> finalizeUpgrade(int version) {
