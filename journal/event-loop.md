@@ -82,7 +82,5 @@ the mix as single requests cost 355 µs of CPU against 244, and peaked at 74,000
 CPU but peaked lower. [The manual](../docs/performance.md#on-one-machine) has the table. I had assumed that what is cheaper on one
 core is cheaper on many.
 
-The guess is that many loops, each with a thin share of the load, wake each other for every few requests. We tried nine settings of
-loops, shards and pacing. The trial proved nothing, because 8 s of warm-up left every variant cold and the machine was busy. Its only
-hint is that four loops with three shards and stronger pacing on loopback cost least, 228 µs against 292-350 for the others and 238-273
-for 0.3.0. The defaults were left alone. The next step is a profile of warm nodes on a quiet machine.
+A first trial of nine settings proved nothing, because 8 s of warm-up left every variant cold and the machine was busy.
+[A node with many cores](many-cores.md) has the profile, and the cure.

@@ -1,0 +1,69 @@
+# A node with many cores
+
+## Problem
+
+The rebuilt node was tuned on one-core machines. On one 32-core machine it was slower than 0.3.0: the mix as single requests peaked
+at 74,000 payments a second against 109,000, and cost 355 µs of CPU at 50,000 against 244. Each of its three nodes had eleven
+equal loops, three of which also ran a replica.
+
+A profile of warm nodes at 50,000 a second was flat, but grouped by cause it was not:
+
+| | share of the nodes' CPU |
+|---|---|
+| Writing answers to callers, one system call each | 14% |
+| Writing to peers: each loop had its own links, and wrote to both peers in nearly every turn | 10% |
+| Sleeping and waking in `epoll` | 13% |
+| Applying entries and answering reads | 13% |
+| System calls for a payment, where 5.6 are needed | 14.5 |
+
+The tail had another cause. The collector's log showed young pauses of 35 to 207 ms.
+
+## Options
+
+### Loops
+
+A trial build read its settings from a file while it ran, so that one warm cluster could try several. Each row is one cluster on a
+machine that ran nothing else, with 100,000 customers and steps of 4 s. The host was not equally quiet for all of them, so the last
+column gives the core-seconds for which its cores waited in about two minutes.
+
+| shards | loops for replicas, and for callers | callers' shortest turn | 50,000 a second: p50, p99 in ms; CPU in µs | 90,000 a second | waited |
+|---|---|---|---|---|---|
+| 3 | 11 shared | none | 50, 215; 276 | took 84,000; 210 | 130 |
+| 3 | 11 shared | 1 ms | 17, 31; 229 | took 87,000; 189 | 130 |
+| 3 | 6 shared | none | 7.7, 21; 290 | 52, 171; 177 | 32 |
+| 3 | 6 shared | 1 ms | 16, 29; 192 | 40, 94; 151 | 32 |
+| 6 | 6 shared | none | 6.9, 31; 332 | 21, 127; 192 | 21 |
+| 6 | 6 shared | 1 ms | 15, 32; 205 | 28, 99; 174 | 21 |
+| 6 | 6 and 5 | 2 ms | 14, 35; 276 | 28, 143; 178 | 29 |
+| 3 | 3 and 6 | 1 ms | 8.8, 23; 261 | 27, 151; 170 | 219 |
+| 3 | **3 and 4** | **1 ms** | **7.7, 17; 211** | **14, 93; 162** | 6 |
+
+Longer turns save CPU. On a shared loop they also double the median, since a payment passes a replica's loop about a dozen times and
+waits at each. Loops of their own keep the replicas' turns short while the callers' are long. So a node with six cores or more divides
+its loops in half, and a loop that only serves callers takes longer turns.
+
+On three four-core machines, flat out, four shared loops took 215,000 payments a second and six divided ones 208,000. That is no
+difference, so smaller nodes still share.
+
+### Sending frames through the replica's loop
+
+A gateway could hand each frame to the local loop of its shard, which already writes to that leader, so that callers' loops write to no
+peer. With divided loops this lowered the median at 50,000 by 1 to 4 ms in five pairs of five. At 90,000 it raised the median in four
+pairs of six, since it loads the loops that are hardest to add to. The rate matters more, so it was left out.
+
+### The collector
+
+| at 70,000 a second, on a busy machine | young pauses | p99 |
+|---|---|---|
+| G1 with a young generation of 2.7 GB | 35-207 ms | 167 ms |
+| ZGC | none that mattered | 46 ms, then 1,490 ms in the next step, for a reason that was not found |
+| G1 with 600 MB, and the heap touched beforehand | 5-12 ms | 55, 56 ms |
+
+The young generation is now at most 512 MB. The two changes of the last row were not tried apart. Our reading is that a virtual machine
+pays dearly for each page that it first touches, and that a large young generation keeps finding new ones.
+
+## Wrong guesses
+
+- I expected the fixed cost of a frame (futures, timers, codecs) to be the regression. It was about 6% of the profile.
+- Three entries in flight, not one, again gave nothing.
+- I tried to measure beside other work by raising the nodes' priority. The figures were useless: one setting ranged from 12 to 846 ms.
