@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Problem;
@@ -38,7 +37,7 @@ final class Call<T> {
         this.timeout = timeout;
         this.shape = shape;
         this.whenEnded = whenEnded;
-        deadlineNanos = System.nanoTime() + timeout.toNanos();
+        deadlineNanos = transport.surroundings().nanoTime() + timeout.toNanos();
         if (timeout.toNanos() < 2 * Deadlines.UNWATCHED_NANOS) watchDeadline();
     }
 
@@ -163,9 +162,9 @@ final class Call<T> {
         });
     }
 
-    private static Duration backoff(int earlierFailures) {
+    private Duration backoff(int earlierFailures) {
         long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(earlierFailures, 10));
-        return Duration.ofMillis(ThreadLocalRandom.current().nextLong(ceiling / 2, ceiling + 1));
+        return Duration.ofMillis(transport.surroundings().random().nextLong(ceiling / 2, ceiling + 1));
     }
 
     /** Ends the call first, whoever completes it. */

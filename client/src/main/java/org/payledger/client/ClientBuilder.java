@@ -72,7 +72,11 @@ public final class ClientBuilder {
     }
 
     public LedgerClient build() {
-        Transport transport = new Transport(urls, tls, attemptTimeout);
+        return build(new RealSurroundings(tls, attemptTimeout));
+    }
+
+    LedgerClient build(Surroundings surroundings) {
+        Transport transport = new Transport(urls, surroundings, attemptTimeout);
         return new LedgerClient(transport,
                 new Dispatcher(transport, "Bearer " + apiKey, signer, connections, maxPending), timeout);
     }

@@ -1,6 +1,9 @@
 package org.payledger.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -44,7 +47,7 @@ final class Deadlines {
         Alarm old = alarm;
         if (!isTooLate(old, nanos)) return;
         if (old != null) old.timer().cancel(false);
-        Duration wait = Duration.ofNanos(Math.max(SHORTEST_WAIT_NANOS, nanos - System.nanoTime()));
+        Duration wait = Duration.ofNanos(Math.max(SHORTEST_WAIT_NANOS, nanos - transport.surroundings().nanoTime()));
         alarm = new Alarm(nanos, transport.after(wait, this::sweep));
     }
 
@@ -52,14 +55,17 @@ final class Deadlines {
         synchronized (this) {
             alarm = null;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = transport.surroundings().nanoTime();
         long shortest = Long.MAX_VALUE;
+        List<Call<?>> due = new ArrayList<>();
         for (Call<?> call : calls) {
             long left = call.deadlineNanos - nowNanos;
             if (left > 0) shortest = Math.min(shortest, left);
             else
-                transport.execute(call::expire);
+                due.add(call);
         }
+        due.sort(Comparator.comparingLong(call -> call.deadlineNanos - nowNanos));
+        due.forEach(call -> transport.execute(call::expire));
         if (shortest < Long.MAX_VALUE) wakeBy(nowNanos + shortest);
     }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,18 +32,20 @@ final class Nodes {
         int attempts;
         boolean failed;
         long probeAfterNanos;
-        long restUntilNanos = System.nanoTime();
+        long restUntilNanos;
         /** When it last answered, or was given an attempt while it had none. */
         long quietSinceNanos;
     }
 
     private final List<URI> urls;
     private final Map<URI, State> states = new HashMap<>();
+    private final Surroundings surroundings;
     private final long silenceNanos;
     private boolean warm;
     private int next;
 
-    Nodes(List<URI> urls, Duration silence) {
+    Nodes(List<URI> urls, Duration silence, Surroundings surroundings) {
+        this.surroundings = surroundings;
         if (urls.isEmpty()) throw new IllegalArgumentException("give the URL of at least one node");
         for (URI url : urls) {
             if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
@@ -54,10 +55,11 @@ final class Nodes {
                 throw new IllegalArgumentException("the URL of " + url.getHost() + " must have no query or fragment");
             }
             states.put(url, new State());
+            state(url).restUntilNanos = surroundings.nanoTime();
         }
         this.urls = urls.stream().distinct().toList();
         silenceNanos = silence.toNanos();
-        next = ThreadLocalRandom.current().nextInt(this.urls.size());
+        next = surroundings.random().nextInt(this.urls.size());
     }
 
     /** Begins an attempt, which {@link #end} must end. Equal nodes take turns, as all do once all have failed. */
@@ -82,7 +84,7 @@ final class Nodes {
     /** Passes over a node whose stream has failed, until it answers a probe. */
     synchronized void fail(URI url) {
         state(url).failed = true;
-        state(url).probeAfterNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+        state(url).probeAfterNanos = surroundings.nanoTime() + PROBE_INTERVAL_NANOS;
     }
 
     int count() {
@@ -100,7 +102,7 @@ final class Nodes {
 
     /** How long it is until one of the other nodes may be asked. */
     synchronized Duration shortestRest(Set<URI> avoided) {
-        long now = System.nanoTime();
+        long now = surroundings.nanoTime();
         long shortest = Long.MAX_VALUE;
         for (int i = 0; i < urls.size() && shortest > 0; i++) {
             URI url = urls.get(i);
@@ -121,7 +123,7 @@ final class Nodes {
     private URI begin(int index) {
         next = (index + 1) % urls.size();
         State state = state(urls.get(index));
-        if (state.attempts++ == 0) state.quietSinceNanos = System.nanoTime();
+        if (state.attempts++ == 0) state.quietSinceNanos = surroundings.nanoTime();
         return urls.get(index);
     }
 
@@ -129,15 +131,15 @@ final class Nodes {
         State state = state(reply.node());
         state.attempts--;
         state.failed = !reply.succeeded() && (!reply.rejected() || reply.status() == 401);
-        if (!retryAfter.isZero()) state.restUntilNanos = System.nanoTime() + retryAfter.toNanos();
-        if (reply.answered()) state.quietSinceNanos = System.nanoTime();
+        if (!retryAfter.isZero()) state.restUntilNanos = surroundings.nanoTime() + retryAfter.toNanos();
+        if (reply.answered()) state.quietSinceNanos = surroundings.nanoTime();
         warm |= reply.answered();
-        state.probeAfterNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+        state.probeAfterNanos = surroundings.nanoTime() + PROBE_INTERVAL_NANOS;
     }
 
     /** Begins an attempt on a failed node that is due to be asked for its health, if there is one. */
     synchronized Optional<URI> beginProbe() {
-        long now = System.nanoTime();
+        long now = surroundings.nanoTime();
         for (URI url : urls) {
             State state = state(url);
             if (state.failed && state.attempts == 0 && now - state.probeAfterNanos > 0 && !isResting(state)) {
@@ -154,13 +156,13 @@ final class Nodes {
                 + (avoided.contains(urls.get(index)) ? AVOIDED : 0);
     }
 
-    private static boolean isResting(State state) {
-        return state.restUntilNanos - System.nanoTime() > 0;
+    private boolean isResting(State state) {
+        return state.restUntilNanos - surroundings.nanoTime() > 0;
     }
 
     private boolean isSilent(State state) {
         return state.attempts > 0
-                && System.nanoTime() - state.quietSinceNanos >= silenceNanos * (warm ? 1 : COLD_FACTOR);
+                && surroundings.nanoTime() - state.quietSinceNanos >= silenceNanos * (warm ? 1 : COLD_FACTOR);
     }
 
     private State state(URI url) {

@@ -90,7 +90,8 @@ final class Streams {
     /** Sends a call, unless no stream is open to a node that has not rejected it. */
     boolean offer(Errand errand) {
         calls.increment();
-        if (!ticking.get() && calls.sum() >= CALLS_TO_START && ticking.compareAndSet(false, true)) {
+        if (!ticking.get() && calls.sum() >= CALLS_TO_START && transport.surroundings().streamTls() != null
+                && ticking.compareAndSet(false, true)) {
             transport.execute(this::tick);
         }
         Stream stream = choose(errand);

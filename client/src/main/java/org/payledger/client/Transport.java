@@ -2,21 +2,16 @@ package org.payledger.client;
 
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -25,7 +20,7 @@ import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Makes single attempts over HTTP, and owns the client's threads. They are daemons, and end when idle. */
+/** Makes single attempts over HTTP. */
 final class Transport {
     private static final Request HEALTH = Request.of("GET", "/health", Map.of(), new byte[0], body -> true, false);
     private static final Pattern LAST_SLASHES = Pattern.compile("/+$");
@@ -39,21 +34,18 @@ final class Transport {
     private final Nodes nodes;
     private final Duration silence;
     private final Duration attemptTimeout;
-    private final HttpClient http;
+    private final Surroundings surroundings;
     private final Deadlines deadlines = new Deadlines(this);
-    private final ExecutorService workers = Executors.newCachedThreadPool(Transport::daemon);
-    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, Transport::daemon);
 
-    Transport(List<URI> urls, @Nullable SSLContext tls, Duration attemptTimeout) {
+    Transport(List<URI> urls, Surroundings surroundings, Duration attemptTimeout) {
         silence = Collections.max(List.of(LEAST_SILENCE, attemptTimeout.dividedBy(16)));
-        nodes = new Nodes(urls, silence);
+        nodes = new Nodes(urls, silence, surroundings);
         this.attemptTimeout = attemptTimeout;
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(workers)
-                .connectTimeout(attemptTimeout);
-        http = (tls == null ? builder : builder.sslContext(tls)).build();
-        timer.setRemoveOnCancelPolicy(true);
-        timer.setKeepAliveTime(1, TimeUnit.MINUTES);
-        timer.allowCoreThreadTimeOut(true);
+        this.surroundings = surroundings;
+    }
+
+    Surroundings surroundings() {
+        return surroundings;
     }
 
     Nodes nodes() {
@@ -65,7 +57,7 @@ final class Transport {
     }
 
     SSLContext tls() {
-        return http.sslContext();
+        return Objects.requireNonNull(surroundings.streamTls());
     }
 
     /** How long a node may answer nothing before its calls are sent to another too. */
@@ -84,7 +76,7 @@ final class Transport {
     }
 
     void execute(Runnable task) {
-        workers.execute(task);
+        surroundings.execute(task);
     }
 
     /** Asks a failed node for its health, if one is due. */
@@ -92,9 +84,8 @@ final class Transport {
         nodes.beginProbe().ifPresent(failed -> send(failed, HEALTH.path(), HEALTH, 0));
     }
 
-    /** Runs a task later. Not on the timer's thread, since a task may run a caller's callbacks. */
     Future<?> after(Duration delay, Runnable task) {
-        return timer.schedule(() -> workers.execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return surroundings.after(delay, task);
     }
 
     /**
@@ -114,10 +105,7 @@ final class Transport {
     }
 
     private CompletableFuture<Reply> send(URI node, String path, Request request, int failedAttempts) {
-        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(
-                request.http().copy().uri(locate(node, path)).build(),
-                HttpResponse.BodyHandlers.ofByteArray());
-        // HttpRequest's own timeout ends with the headers, and a node can stall after them.
+        CompletableFuture<Surroundings.Answer> response = surroundings.send(locate(node, path), request);
         Future<?> timeout = after(Duration.ofNanos(attemptNanos(failedAttempts)),
                 () -> response.cancel(true));
         return response.handleAsync((answer, failure) -> {
@@ -125,19 +113,19 @@ final class Transport {
             Reply reply = failure == null ? read(node, request, answer) : noAnswer(node, failure);
             nodes.end(reply, failure == null ? retryAfter(answer) : Duration.ZERO);
             return reply;
-        }, workers);
+        }, surroundings);
     }
 
-    private static Duration retryAfter(HttpResponse<?> answer) {
-        return Duration.ofSeconds(answer.headers().firstValue("Retry-After").filter(SECONDS.asMatchPredicate())
-                .map(Long::parseLong).orElse(0L));
+    private static Duration retryAfter(Surroundings.Answer answer) {
+        return Duration
+                .ofSeconds(SECONDS.matcher(answer.retryAfter()).matches() ? Long.parseLong(answer.retryAfter()) : 0);
     }
 
-    private static Reply read(URI node, Request request, HttpResponse<byte[]> answer) {
+    private static Reply read(URI node, Request request, Surroundings.Answer answer) {
         try {
-            return Reply.of(node, answer.statusCode(), Json.MAPPER.readTree(answer.body()), false, request.isAnswer());
+            return Reply.of(node, answer.status(), Json.MAPPER.readTree(answer.body()), false, request.isAnswer());
         } catch (JacksonException e) {
-            return Reply.foreign(node, answer.statusCode());
+            return Reply.foreign(node, answer.status());
         }
     }
 
@@ -202,11 +190,5 @@ final class Transport {
             }
             result.complete(copied ? reply.asCopied() : reply);
         }
-    }
-
-    private static Thread daemon(Runnable task) {
-        Thread thread = new Thread(task, "payledger-client");
-        thread.setDaemon(true);
-        return thread;
     }
 }

@@ -77,7 +77,9 @@ class WritesTest {
     void aNodeThatIsDownDoesNotHideTheReasonThatAnotherGave() {
         URI node = URI.create("http://localhost");
         var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false);
-        var call = new Call<>(new Transport(List.of(node), null, Duration.ofSeconds(1)), Duration.ofSeconds(1),
+        var call = new Call<>(
+                new Transport(List.of(node), new RealSurroundings(null, Duration.ofSeconds(1)), Duration.ofSeconds(1)),
+                Duration.ofSeconds(1),
                 Shape.ANY, () -> {});
         call.settle(reason, false, () -> {});
         call.settle(Reply.none(node, "unreachable", "cannot connect"), false, () -> {});

@@ -31,6 +31,7 @@ final class Callers implements Caller {
         final Consumer<Reply> done;
         final long due = recorder.now();
         int attempts;
+        boolean single;
 
         Call(Operation operation, Consumer<Reply> done) {
             this.operation = operation;
@@ -76,7 +77,7 @@ final class Callers implements Caller {
                 open.remove(call);
                 return;
             }
-            if (reply.unknown()) {
+            if (reply.unknown() && !call.single) {
                 long ceilingMillis = Math.min(1000, 20L << Math.min(call.attempts, 10));
                 scheduler.after(Duration.ofMillis(random.nextLong(ceilingMillis)), () -> attempt(List.of(call)));
                 return;
@@ -117,11 +118,26 @@ final class Callers implements Caller {
 
     @Override
     public void later(long millis, Runnable step) {
-        stepsToCome++;
+        Runnable done = begin();
         scheduler.after(Duration.ofMillis(millis), () -> {
-            stepsToCome--;
+            done.run();
             step.run();
         });
+    }
+
+    /** Notes work that {@link #awaitAnswers} must wait for, and returns what ends it. */
+    Runnable begin() {
+        stepsToCome++;
+        return () -> stepsToCome--;
+    }
+
+    /** One attempt, for a caller that has its own retries. */
+    CompletableFuture<Reply> once(int node, Operation operation) {
+        var reply = new CompletableFuture<Reply>();
+        var call = new Call(operation, reply::complete);
+        call.single = true;
+        attempt(node, List.of(call));
+        return reply;
     }
 
     /** Runs the simulation until this and every other request has its answer. */
@@ -143,7 +159,10 @@ final class Callers implements Caller {
 
     private void attempt(List<Call> calls) {
         List<Integer> ids = ledger.nodes();
-        int id = ids.get(random.nextInt(ids.size()));
+        attempt(ids.get(random.nextInt(ids.size())), calls);
+    }
+
+    private void attempt(int id, List<Call> calls) {
         List<Attempt> attempts = calls.stream().map(call -> new Attempt(call, id)).toList();
         scheduler.after(travelNanos(), () -> {
             if (!ledger.enter(id, random, gateway -> attempts.forEach(attempt -> attempt.serve(gateway))))

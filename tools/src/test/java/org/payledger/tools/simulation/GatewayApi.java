@@ -193,14 +193,14 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                 .orElseGet(() -> refusal(Refusal.of(otherwise), false));
     }
 
-    private static Reply unavailable(String why) {
+    static Reply unavailable(String why) {
         return reply(503, false, new Views.Problem(why, true));
     }
 
     private static Reply refusal(Refusal refusal, boolean replayed) {
         String code = GatewayViews.word(refusal.reason());
         return reply(code.equals("insufficient_funds") ? 402 : code.endsWith("not_found") ? 404 : 422, replayed,
-                new TreeMap<>(Map.of("code", code, "subject", refusal.subject())));
+                new TreeMap<>(Map.of("code", code, "subject", refusal.subject(), "retryable", false)));
     }
 
     static Reply reply(int status, boolean replayed, Object body) {

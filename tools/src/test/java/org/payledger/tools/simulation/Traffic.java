@@ -68,6 +68,7 @@ final class Traffic {
         readers = new Readers(callers::ask, people, recorder, 4 << random.nextInt(8));
         List<Story> all = new ArrayList<>(new Races(callers, people, random).stories());
         all.addAll(new Tangles(callers, people, readers, random).stories());
+        all.add(new Story(16, new Shop(ledger, callers)::takeOrder));
         all.add(new Story(16, new StandardMix(callers, people, random)::nextPayment));
         all.add(new Story(8, new Processors(callers, people, recorder, random, null)::next));
         all.addAll(List.of(reading(() -> readers.snapshot(random)), reading(() -> readers.balances(random, 5)),

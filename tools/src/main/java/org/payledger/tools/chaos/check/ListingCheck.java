@@ -26,12 +26,14 @@ import org.payledger.tools.chaos.history.Window;
 final class ListingCheck {
     private final Journal journal;
     private final Books books;
+    private final Payments payments;
     private final Findings findings;
     private final Map<String, List<Commit>> paymentsByParty = new HashMap<>();
 
     ListingCheck(Journal journal, Books books, Payments payments, Findings findings) {
         this.journal = journal;
         this.books = books;
+        this.payments = payments;
         this.findings = findings;
         for (Commit commit : journal.commits()) {
             Payments.Known payment = payments.withId(commit.transaction().id());
@@ -61,6 +63,7 @@ final class ListingCheck {
             case Listing.Statement statement -> statement(statement);
             case Listing.Payments list -> paymentList(list);
             case Listing.FollowedFeed feed -> followed(feed);
+            case Listing.Order order -> OrderCheck.run(order, payments, findings);
             case Listing.Exceptions _ -> {
             }
         }

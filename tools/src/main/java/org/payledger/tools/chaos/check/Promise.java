@@ -4,6 +4,7 @@ package org.payledger.tools.chaos.check;
 public enum Promise {
     ANSWERS("Every answer is one that the API allows"),
     ONE_RESULT("A key has one result, and rejects any other body"),
+    ORDERS("A program that follows the client's manual pays no order twice"),
     DURABLE("Every acknowledged write is in the ledger, with the right entries"),
     ONCE("Nothing else is in the ledger, and nothing is there twice"),
     ZERO_SUM("Every transaction and snapshot sums to zero"),
@@ -34,7 +35,7 @@ public enum Promise {
 
     /** Whether only a particular fault or scenario puts it to the test, so that other runs' reports leave it out. */
     boolean isOccasional() {
-        return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == DATES;
+        return this == ONE_HISTORY || this == PAYMENTS_FIRST || this == RESTORE || this == DATES || this == ORDERS;
     }
 
     public String text() {

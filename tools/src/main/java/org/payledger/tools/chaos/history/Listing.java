@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.history.Views.Balance;
 import org.payledger.tools.chaos.history.Views.StatementRow;
 
-/** A list that was read to its end, page by page, through any nodes. */
+/** What a client put together from many answers, such as a list that it read to its end through any nodes. */
 public sealed interface Listing {
     record Balances(Instant asOf, List<Balance> rows) implements Listing {}
 
@@ -18,6 +18,9 @@ public sealed interface Listing {
 
     /** The open and the closed exceptions, once every write had its answer. */
     record Exceptions(Window window, List<Views.ListedException> rows) implements Listing {}
+
+    /** The keys under which a program tried to pay one order, and the payment that it believes to have made. */
+    record Order(List<String> keys, @Nullable String payment) implements Listing {}
 
     /** A partition of the feed as a reader that followed it during the faults saw it, each row by its hash code. */
     record FollowedFeed(int partition, List<Integer> rows) implements Listing {}

@@ -1,0 +1,77 @@
+package org.payledger.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Real clocks, threads and HTTP. The threads are daemons, and end when idle. */
+final class RealSurroundings implements Surroundings {
+    private final HttpClient http;
+    private final ExecutorService workers = Executors.newCachedThreadPool(RealSurroundings::daemon);
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, RealSurroundings::daemon);
+
+    RealSurroundings(@Nullable SSLContext tls, Duration connectTimeout) {
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(workers)
+                .connectTimeout(connectTimeout);
+        http = (tls == null ? builder : builder.sslContext(tls)).build();
+        timer.setRemoveOnCancelPolicy(true);
+        timer.setKeepAliveTime(1, TimeUnit.MINUTES);
+        timer.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return ThreadLocalRandom.current();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        workers.execute(task);
+    }
+
+    /** Not on the timer's thread, since a task may run a caller's callbacks. */
+    @Override
+    public Future<?> after(Duration delay, Runnable task) {
+        return timer.schedule(() -> workers.execute(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public CompletableFuture<Answer> send(URI target, Request request) {
+        HttpRequest.Builder sent = HttpRequest.newBuilder(target).method(request.method(),
+                HttpRequest.BodyPublishers.ofByteArray(request.body()));
+        if (request.body().length > 0) sent.header("Content-Type", "application/json");
+        request.headers().forEach(sent::header);
+        // A future that is derived from the JDK client's cancels its exchange too.
+        return http.sendAsync(sent.build(), HttpResponse.BodyHandlers.ofByteArray()).thenApply(
+                answer -> new Answer(answer.statusCode(), answer.headers().firstValue("Retry-After").orElse(""),
+                        answer.body()));
+    }
+
+    @Override
+    public SSLContext streamTls() {
+        return http.sslContext();
+    }
+
+    private static Thread daemon(Runnable task) {
+        Thread thread = new Thread(task, "payledger-client");
+        thread.setDaemon(true);
+        return thread;
+    }
+}

@@ -1,0 +1,29 @@
+package org.payledger.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The time, chance, threads and network that a client's retries depend on, so that a simulation can supply its own. */
+interface Surroundings extends Executor {
+    /** @param retryAfter that header's value, or empty */
+    record Answer(int status, String retryAfter, byte[] body) {}
+
+    long nanoTime();
+
+    RandomGenerator random();
+
+    Future<?> after(Duration delay, Runnable task);
+
+    /** Makes one exchange. Cancelling the future abandons it. */
+    CompletableFuture<Answer> send(URI target, Request request);
+
+    /** What streams are secured with. They have sockets and threads of their own, so a simulation has none, and gives null. */
+    @Nullable
+    SSLContext streamTls();
+}
