@@ -9,7 +9,9 @@ import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 const PACKET_MS = 1;
-const SILENCE_MS = 4000;
+const SILENCE_MS = 250;
+const PATIENCE_MS = 4000;
+const MOST_COPIES = 2;
 const AT_ONCE = 4000;
 
 /** One connection to one node. An answer of undefined means that the connection was lost. */
@@ -18,7 +20,9 @@ class Stream {
   #unsent = [];
   #lastId = 0;
   #request;
-  #silence = setTimeout(() => this.#waiting.size && this.close(), SILENCE_MS).unref();
+  #silence = setTimeout(() => this.#waiting.size && this.#copyCalls(), SILENCE_MS).unref();
+  #patience = setTimeout(() => this.#waiting.size && this.close(), PATIENCE_MS).unref();
+  silent = false;
   closed = false;
 
   constructor(url) {
@@ -36,18 +40,37 @@ class Stream {
     });
   }
 
-  send(call) {
+  send(call, copies = 0) {
     const id = ++this.#lastId;
-    if (this.#waiting.size === 0) this.#silence.refresh();
+    if (this.#waiting.size === 0) this.#restartClocks();
     if (this.#unsent.push(JSON.stringify({ id, ...call })) === 1) setTimeout(() => this.#flush(), PACKET_MS);
-    return new Promise(resolve => this.#waiting.set(id, resolve));
+    return new Promise(resolve => this.#waiting.set(id, { call, copies, resolve }));
   }
 
   close() {
     this.closed = true;
     this.#request.destroy();
-    this.#waiting.forEach(resolve => resolve(undefined));
+    this.#waiting.forEach(({ resolve }) => resolve(undefined));
     this.#waiting.clear();
+  }
+
+  #restartClocks() {
+    this.silent = false;
+    this.#silence.refresh();
+    this.#patience.refresh();
+  }
+
+  /** The calls go to another node too, and the first answer counts. Moving them would starve a cluster that is only slow. */
+  #copyCalls() {
+    this.silent = true;
+    for (const waiting of this.#waiting.values()) {
+      const { stream } = nextNode();
+      if (stream.silent) break;
+      if (waiting.copies >= MOST_COPIES) continue;
+      stream.send(waiting.call, waiting.copies + 1).then(answer => answer && waiting.resolve(answer));
+      waiting.copies = MOST_COPIES;
+    }
+    this.#silence.refresh();
   }
 
   #flush() {
@@ -57,8 +80,9 @@ class Stream {
   #receive(line) {
     try {
       const answer = JSON.parse(line);
-      this.#silence.refresh();
-      this.#waiting.get(answer.id)?.(answer);
+      // A node that is cut off from the others still says 503.
+      if (answer.status !== 503) this.#restartClocks();
+      this.#waiting.get(answer.id)?.resolve(answer);
       this.#waiting.delete(answer.id);
     } catch {
       this.close();
@@ -69,11 +93,12 @@ class Stream {
 const nodes = process.env.PAYLEDGER_URL.split(',').map(url => ({ url: url.replace(/\/+$/, ''), restUntil: 0 }));
 let turn = 0;
 
-/** Takes the nodes in turn, and passes over one that has just failed. */
+/** Takes the nodes in turn, and passes over one that is silent or has just failed. */
 function nextNode() {
   for (let tried = 1; ; tried++) {
     const node = nodes[turn++ % nodes.length];
-    if (node.restUntil > Date.now() && tried <= nodes.length) continue;
+    const silent = node.stream?.silent && !node.stream.closed;
+    if ((silent || node.restUntil > Date.now()) && tried <= nodes.length) continue;
     if (node.stream?.closed ?? true) node.stream = new Stream(node.url);
     return node;
   }

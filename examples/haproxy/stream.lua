@@ -2,28 +2,17 @@
 -- It retries nothing: a notification with no answer gets 503, and its sender sends it again.
 
 local STREAMS = 3
-local PACKET_MS = 2
-local POLL_MS = 4
+local PACKET_MS = 4
+local POLL_MS = 2
+local LONGEST_SLEEP_MS = 50
 local PATIENCE_MS = 4000
 local IDLE_SECONDS = 240
-local SIGNATURE_HEADERS = { 'webhook-id', 'webhook-timestamp', 'webhook-signature', 'stripe-signature' }
 local UNAVAILABLE = { status = 503, body = '{"code":"unavailable","detail":"no node answered","retryable":true}' }
-local NOT_TEXT = { status = 400, body = '{"code":"invalid_request","detail":"the body is not UTF-8","retryable":false}' }
-
-local ESCAPES = { ['"'] = '\\"', ['\\'] = '\\\\' }
-for code = 0, 31 do ESCAPES[string.char(code)] = ('\\u%04x'):format(code) end
+local JSON = { ['content-type'] = { 'application/json' } }
+local PROBLEM = { ['content-type'] = { 'application/problem+json' } }
 
 local streams = {}
 local last_id = 0
-
-local function quote(text)
-  return '"' .. text:gsub('[%c"\\]', ESCAPES) .. '"'
-end
-
-local function now_ms()
-  local now = core.now()
-  return now.sec * 1000 + now.usec // 1000
-end
 
 -- Reads answers until the stream ends. A chunk may end in the middle of a line.
 local function read_answers(stream, socket)
@@ -87,37 +76,38 @@ local function least_busy()
   return best
 end
 
--- Returns the answer, or nil. A script of HAProxy 2.6 cannot be woken, so it looks for its answer at intervals.
-local function ask(path, headers, body)
-  local stream = least_busy()
-  if not stream then return nil end
-  last_id = last_id + 1
-  local id, call, deadline = last_id, {}, now_ms() + PATIENCE_MS
-  stream.waiting[id], stream.load = call, stream.load + 1
-  table.insert(stream.unsent, ('{"id":%d,"path":%s,"headers":{%s},"body":%s}\n'):format(id, quote(path), headers, body))
-  repeat core.msleep(POLL_MS) until call.status or call.lost or now_ms() > deadline
-  stream.waiting[id], stream.load = nil, stream.load - 1
-  return call.status and call
+-- A script of HAProxy 2.6 cannot be woken, and each look for its answer costs. So it first sleeps for as long as five
+-- answers in six take, which it learns by trying.
+local function await(stream, call)
+  local waited_ms = math.floor(stream.usual_ms)
+  core.msleep(waited_ms)
+  stream.usual_ms = math.max(POLL_MS, math.min(LONGEST_SLEEP_MS, stream.usual_ms * (call.status and 0.999 or 1.005)))
+  while not (call.status or call.lost) and waited_ms < PATIENCE_MS do
+    local more_ms = math.max(POLL_MS, waited_ms // 4)
+    core.msleep(more_ms)
+    waited_ms = waited_ms + more_ms
+  end
 end
 
-core.register_service('stream', 'http', function(request)
-  local headers = {}
-  for _, name in ipairs(SIGNATURE_HEADERS) do
-    -- HAProxy gives a list of a header's values, from 0.
-    local values = request.headers[name]
-    if values then table.insert(headers, quote(name) .. ':' .. quote(values[0])) end
-  end
-  local body = request:receive()
-  local answer = utf8.len(body) and (ask(request.path, table.concat(headers, ','), quote(body)) or UNAVAILABLE) or NOT_TEXT
-  request:set_status(answer.status)
-  request:add_header('content-type', answer.status < 400 and 'application/json' or 'application/problem+json')
-  request:add_header('content-length', #answer.body)
-  request:start_response()
-  request:send(answer.body)
+local function ask(fields)
+  local stream = least_busy()
+  if not stream then return UNAVAILABLE end
+  last_id = last_id + 1
+  local id, call = last_id, {}
+  stream.waiting[id], stream.load = call, stream.load + 1
+  table.insert(stream.unsent, '{"id":' .. id .. ',' .. fields .. '\n')
+  await(stream, call)
+  stream.waiting[id], stream.load = nil, stream.load - 1
+  return call.status and call or UNAVAILABLE
+end
+
+core.register_action('stream', { 'http-req' }, function(txn)
+  local answer = ask(txn:get_var('req.line'))
+  txn:done({ status = answer.status, headers = answer.status < 400 and JSON or PROBLEM, body = answer.body })
 end)
 
 for i = 1, STREAMS do
-  local stream = { unsent = {}, waiting = {}, load = 0 }
+  local stream = { unsent = {}, waiting = {}, load = 0, usual_ms = POLL_MS }
   streams[i] = stream
   core.register_task(function() keep_open(stream) end)
   core.register_task(function() write_packets(stream) end)

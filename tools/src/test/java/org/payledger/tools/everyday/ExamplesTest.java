@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -52,6 +53,15 @@ record ExamplesTest(TestCluster cluster) {
     }
 
     @Test
+    void nodeOnAStreamPassesASilentNode() throws Exception {
+        try (var silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            String urls = "http://127.0.0.1:" + silent.getLocalPort() + "," + cluster.nodes().urls().getFirst();
+            assertThat(run("env", "PAYLEDGER_URL=" + urls, Programs.find("node").toString(), "../examples/stream.mjs", "50", "silent"))
+                    .contains("50 payments, 0 of them already paid", "balance 4850");
+        }
+    }
+
+    @Test
     void haproxyPassesOnSignedNotificationsAndNoOthers() throws Exception {
         LedgerClient ledger = LedgerClient.builder(cluster.nodes().urls(), cluster.nodes().apiKey()).build();
         ledger.createAccount(NewAccount.customer("proxy-customer", "USD", 100)).join().orThrow();
@@ -78,6 +88,9 @@ record ExamplesTest(TestCluster cluster) {
             assertThat(ledger.payment(payment).orElseThrow().status()).isEqualTo(Payment.Status.PENDING);
             assertThat(notify(proxy, address, signer.headers("msg", now, body), body)).isEqualTo(200);
             assertThat(ledger.payment(payment).orElseThrow().status()).isEqualTo(Payment.Status.SUCCEEDED);
+            byte[] notAscii = "{\"id\":\"evt_💳\"}".getBytes(UTF_8);
+            assertThat(notify(proxy, address, signer.headers("msg", now, notAscii), notAscii))
+                    .as("its signature holds, and its fields do not").isEqualTo(400);
         } finally {
             proxy.destroyForcibly();
         }
