@@ -110,7 +110,30 @@ HAProxy 2.6 on one core, with one signed notification sent again and again. Idle
 **This is much less than we wanted.** The nodes do a fifth to a half less, but with the proxy counted nothing is saved, and
 a core of the proxy carries half as much. We guessed that the script's polling for its answer was the cost. Sleeping for the last latency
 first, with 5 ms between packets, changed nothing (98-103 µs, against 103 in the same sitting), and was dropped. Plain HAProxy
-in front of an HTTP/2 port is the thing to try next.
+in front of an HTTP/2 port seemed the thing to try next.
+
+A second attempt began by asking what any proxy must cost. HAProxy answering by itself, with no backend, is that floor. These
+runs sent 10,000 different notifications a second to three nodes, on the shared machine at a load of about 10, in turn.
+
+| | nodes' CPU for each, µs | the proxy's | p50, ms |
+|---|---|---|---|
+| No proxy | 201, 192, 158 | | 2.6, 2.5, 2.4 |
+| HAProxy answers by itself | | 15, 15, 15 | 0.6 |
+| Passed on singly | 202, 174, 183 | 39, 40, 41 | 2.7, 2.5, 2.7 |
+| The first script | 165, 155, 172 | 66, 71, 78 | 4.9, 5.2, 5.6 |
+| **HAProxy writes the line, and the script only waits** | 125, 121, 129 | 56, 57, 55 | 6.5, 6.5, 6.4 |
+
+The new script is an action and not a service, gets its line from HAProxy's own converters, sleeps once for the usual wait,
+and sends a packet every 4 ms in place of 2. We did not measure those apart; the longer gap is probably most of the nodes' gain.
+Against a plain proxy the nodes save 61 µs and the proxy spends 16 more, so three quarters of the gain is kept.
+
+Against no proxy the sum is level, and no stock proxy can do much better. What a stream saves a node is the reading and
+writing of a socket for each request, and whoever faces the sender must still do that. Even a backend that cost nothing would
+leave 15 of the 59 µs, and the 4 ms wait that makes a batch is something that HAProxy can do only in a script. That is why
+HTTP/2 was not built: HAProxy writes each request as it comes, so at these rates a packet would still hold about one.
+
+The Node example used to close a stream after 4 s of silence. It now copies the calls after 250 ms, as the Java client does.
+With one of three nodes stopped under load, its longest wait fell from 4,094 to 387 ms, in one run of each.
 
 ## The benchmark
 

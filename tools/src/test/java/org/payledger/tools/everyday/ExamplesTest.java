@@ -56,7 +56,8 @@ record ExamplesTest(TestCluster cluster) {
     void nodeOnAStreamPassesASilentNode() throws Exception {
         try (var silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             String urls = "http://127.0.0.1:" + silent.getLocalPort() + "," + cluster.nodes().urls().getFirst();
-            assertThat(run("env", "PAYLEDGER_URL=" + urls, Programs.find("node").toString(), "../examples/stream.mjs", "50", "silent"))
+            assertThat(run("env", "PAYLEDGER_URL=" + urls, Programs.find("node").toString(), "../examples/stream.mjs",
+                    "50", "silent"))
                     .contains("50 payments, 0 of them already paid", "balance 4850");
         }
     }
