@@ -72,7 +72,8 @@ public final class ClientBuilder {
     }
 
     public LedgerClient build() {
-        return build(new RealSurroundings(tls, attemptTimeout));
+        return build(new RealSurroundings(urls.stream().anyMatch(url -> "https".equals(url.getScheme())), tls,
+                attemptTimeout));
     }
 
     LedgerClient build(Surroundings surroundings) {

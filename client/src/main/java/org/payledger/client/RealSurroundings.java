@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Real clocks, threads and HTTP. The threads are daemons, and end when idle. */
@@ -22,9 +23,12 @@ final class RealSurroundings implements Surroundings {
     private final ExecutorService workers = Executors.newCachedThreadPool(RealSurroundings::daemon);
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, RealSurroundings::daemon);
 
-    RealSurroundings(@Nullable SSLContext tls, Duration connectTimeout) {
+    /** @param secure whether any URL has TLS */
+    RealSurroundings(boolean secure, @Nullable SSLContext tls, Duration connectTimeout) {
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(workers)
                 .connectTimeout(connectTimeout);
+        // The JDK would otherwise load its authorities and its ciphers, which is a fifth of a short command's time.
+        if (!secure) builder.sslContext(new NoTls()).sslParameters(new SSLParameters());
         http = (tls == null ? builder : builder.sslContext(tls)).build();
         timer.setRemoveOnCancelPolicy(true);
         timer.setKeepAliveTime(1, TimeUnit.MINUTES);
@@ -67,6 +71,12 @@ final class RealSurroundings implements Surroundings {
     @Override
     public SSLContext streamTls() {
         return http.sslContext();
+    }
+
+    private static final class NoTls extends SSLContext {
+        NoTls() {
+            super(null, null, "none");
+        }
     }
 
     private static Thread daemon(Runnable task) {

@@ -78,7 +78,8 @@ class WritesTest {
         URI node = URI.create("http://localhost");
         var reason = new Reply(node, 503, Json.MAPPER.readTree(problem(503, "unavailable")), false, false);
         var call = new Call<>(
-                new Transport(List.of(node), new RealSurroundings(null, Duration.ofSeconds(1)), Duration.ofSeconds(1)),
+                new Transport(List.of(node), new RealSurroundings(false, null, Duration.ofSeconds(1)),
+                        Duration.ofSeconds(1)),
                 Duration.ofSeconds(1),
                 Shape.ANY, () -> {});
         call.settle(reason, false, () -> {});

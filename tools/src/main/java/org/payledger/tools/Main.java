@@ -60,8 +60,12 @@ public final class Main {
             System.exit(CommandLine.ExitCode.USAGE);
         }
         // JSON and exports are UTF-8 whatever the locale, which would otherwise turn users' text into question marks.
-        System.exit(commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
-                .execute(args));
+        int status = commandLine(neededFor(args)).setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+                .execute(args);
+        // The JVM waits 300 ms at its exit for any thread that is in a system call, as an HTTP client's always is.
+        Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().startsWith("HttpClient-"))
+                .forEach(Thread::interrupt);
+        System.exit(status);
     }
 
     /** The command with all its subcommands, ready to execute. */

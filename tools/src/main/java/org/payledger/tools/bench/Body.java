@@ -3,6 +3,7 @@ package org.payledger.tools.bench;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.Payment.Status;
@@ -31,6 +32,8 @@ final class Body {
     String currency = "";
     /** A hash of the time, or 0. */
     int created;
+    /** The hash that the metadata has as a map. */
+    int metadata;
     String detail = "";
     long amount = ABSENT;
     long fee = ABSENT;
@@ -66,6 +69,7 @@ final class Body {
         body.to = payment.merchant();
         body.currency = payment.currency();
         body.created = payment.created().hashCode() | 1;
+        body.metadata = payment.metadata().hashCode();
         body.amount = payment.amount();
         body.fee = payment.fee();
         body.refunded = payment.amountRefunded();
@@ -87,6 +91,10 @@ final class Body {
                 case "merchant", "to" -> body.to = json.getString();
                 case "currency" -> body.currency = json.getString();
                 case "created" -> body.created = json.getString().hashCode() | 1;
+                case "metadata" -> {
+                    for (String field = json.nextName(); field != null; field = json.nextName())
+                        body.metadata += field.hashCode() ^ Objects.hashCode(json.nextStringValue());
+                }
                 case "detail" -> body.detail = json.getString();
                 case "amount" -> body.amount = json.getLongValue();
                 case "fee" -> body.fee = json.getLongValue();

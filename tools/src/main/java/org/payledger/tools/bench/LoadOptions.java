@@ -52,6 +52,9 @@ final class LoadOptions {
     @Option(names = "--tagged", description = "Start each key with {payer}.")
     private boolean tagged;
 
+    @Option(names = "--long-names", description = "Give accounts UUIDs for ids, and each payment two metadata fields.")
+    private boolean longNames;
+
     @Option(names = "--minimal", description = "Ask for only the id of what each write has made.")
     private boolean minimal;
 
@@ -105,7 +108,8 @@ final class LoadOptions {
     }
 
     Workload workload() {
-        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, minimal, client, batch,
+        return new Workload(customers, merchants, spread, currency, paymentsAlone, tagged, longNames, minimal, client,
+                batch,
                 Duration.ofMillis(lingerMillis));
     }
 

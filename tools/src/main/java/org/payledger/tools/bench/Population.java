@@ -2,6 +2,8 @@ package org.payledger.tools.bench;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -73,7 +75,10 @@ final class Population {
     /** Making an id is cheaper than fetching it from memory. */
     String id(int account) {
         if (isBuiltIn(account)) return (account == fees() ? "fees:" : "disputes:") + workload.currency();
-        return (isCustomer(account) ? customerPrefix : merchantPrefix) + index(account);
+        String owner = isCustomer(account) ? customerPrefix : merchantPrefix;
+        if (!workload.longNames()) return owner + index(account);
+        var bits = new SplittableRandom((long) owner.hashCode() << Integer.SIZE | index(account));
+        return new UUID(bits.nextLong(), bits.nextLong()).toString();
     }
 
     long opening(int account) {

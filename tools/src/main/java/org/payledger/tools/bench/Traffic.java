@@ -3,6 +3,7 @@ package org.payledger.tools.bench;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -114,7 +115,14 @@ final class Traffic {
     private void send(Payment payment, Consumer<Answer> done) {
         String customerId = population.id(payment.customer);
         sender.pay(key(payment.keyHigh, payment.keyLow, customerId), new NewPayment(customerId,
-                population.id(payment.merchant), payment.amount, payment.fee, workload.currency()), done);
+                population.id(payment.merchant), payment.amount, payment.fee, workload.currency(), metadata(payment)),
+                done);
+    }
+
+    private Map<String, String> metadata(Payment payment) {
+        return workload.longNames()
+                ? Map.of("order", "ord_" + Long.toHexString(payment.keyHigh * payment.keyLow), "channel", "web")
+                : Map.of();
     }
 
     private void paid(Payment payment, Answer answer) {
@@ -134,8 +142,9 @@ final class Traffic {
     }
 
     private boolean matches(Payment payment, Body body, int facts) {
-        return payment.matches(body, facts, population.id(payment.customer), population.id(payment.merchant),
-                workload.currency());
+        return body.metadata == metadata(payment).hashCode()
+                && payment.matches(body, facts, population.id(payment.customer), population.id(payment.merchant),
+                        workload.currency());
     }
 
     private boolean isFirstSuccess(Answer answer) {

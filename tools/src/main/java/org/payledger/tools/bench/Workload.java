@@ -7,13 +7,14 @@ import java.time.Duration;
  *
  * @param paymentsAlone leaves out the notifications, retries, reads and transfers of the standard mix
  * @param tagged starts each key with its payer's account
+ * @param longNames gives accounts UUIDs for ids, and each payment two metadata fields
  * @param minimal asks for only the id of what each write has made
  * @param client leaves the sending, and the batching, to the Java client
  * @param batch the most writes in one request; 1 uses the single endpoints
  * @param linger how long a batch that is not full waits for more
  */
 record Workload(int customers, int merchants, Spread spread, String currency, boolean paymentsAlone, boolean tagged,
-        boolean minimal, boolean client, int batch, Duration linger) {
+        boolean longNames, boolean minimal, boolean client, int batch, Duration linger) {
     /** How payments are spread over the merchants. */
     enum Spread {
         ZIPF, UNIFORM, ONE

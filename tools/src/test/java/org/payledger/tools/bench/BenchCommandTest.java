@@ -92,7 +92,7 @@ class BenchCommandTest {
                     if (toString().contains("accounts opened") && opened.complete(true)) stray.join();
                 }
             };
-            Run run = bench(interfering, SMALL + " --batch 50 --tagged --dir", cluster.root().toString());
+            Run run = bench(interfering, SMALL + " --batch 50 --tagged --long-names --dir", cluster.root().toString());
             assertThat(run.exit()).isOne();
             // Whether a notification falls within the measured time depends on the machine; that it is sent does not.
             assertThat(LedgerClient.builder(cluster.urls(), cluster.apiKey()).build().get("/v1/feed/0?limit=1000")
