@@ -37,7 +37,7 @@ public interface Consensus {
      * members. Call it only while losing all that the group holds would do no harm, and while it is not open here.
      *
      * @param firstTime whether this node has certainly never opened the group. Its replica is then sure at once, and
-     *        any files of the group are discarded. Otherwise it starts unsure, as an old disk would
+     *        any files of the group are set aside. Otherwise it starts unsure, as an old disk would
      */
     CompletableFuture<Void> found(int group, List<Integer> members, boolean firstTime);
 

@@ -48,6 +48,8 @@ public final class Leader implements Role {
                 nonces.add(voice.nonce());
             }
         }
+        // A forced quorum can have a new shard founded twice, by different lists. The first leader's then holds for all.
+        if (log.last().isFounding()) append(Entry.Kind.MEMBERS, log.members().encode());
         firstIndex = append(Entry.Kind.WELCOME, Comeback.welcoming(nonces)).index();
     }
 

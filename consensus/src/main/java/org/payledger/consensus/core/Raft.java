@@ -179,6 +179,11 @@ public final class Raft {
         follow(NOBODY);
     }
 
+    /** Stops leading, and gives the others time to stand first. */
+    public void abdicate() {
+        role = new Follower(this, NOBODY, 2 * timing.solitude());
+    }
+
     /** Takes the work that is due. */
     public Ready ready() {
         if (now >= role.deadline()) role.expire();

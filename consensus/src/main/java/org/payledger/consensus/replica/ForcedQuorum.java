@@ -122,7 +122,7 @@ final class ForcedQuorum {
         long alike = 1 + voters.stream().filter(voter -> agreed.get(voter) == Answer.AGREED).count();
         if (!silent.isEmpty()) {
             decline("the nodes " + silent + " do not answer, but may be running. Repair the network, or stop them");
-        } else if (ReplicaDirectory.isFounding(run.raft.log().last()) && !given.unused()
+        } else if (run.raft.log().last().isFounding() && !given.unused()
                 && alike <= voters.size() / 2) {
             // Its directory may have been copied afresh from the first set-up, long after the group began to serve.
             decline("this replica holds nothing that was written since the shard was founded");

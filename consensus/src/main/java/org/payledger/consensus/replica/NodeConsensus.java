@@ -44,7 +44,7 @@ public final class NodeConsensus implements Consensus {
             long logId = loop.random().nextLong();
             long nowMicros = loop.wallMicros();
             return loop.offload(Loop.Workers.URGENT, Jobs.callable(() -> {
-                if (firstTime) site.directory().delete();
+                if (firstTime && site.directory().hasLog()) site.directory().setAside(false);
                 if (site.directory().hasLog()) return;
                 site.directory().found(site.self(), members, null, logId);
                 if (!firstTime) return;

@@ -34,6 +34,8 @@ final class Repair {
     private long electingSince = NEVER;
     private boolean asking;
     private long askAt;
+    /** When it was last anything but a damaged leader that does not serve. */
+    private long hopefulAt;
     private long handOverAt;
     private long tenureNanos = FIRST_TENURE_NANOS;
     private int handOvers;
@@ -46,19 +48,25 @@ final class Repair {
 
     /** Has a running replica with damage stop when it may. A leader first makes way for each other voter in turn. */
     void tend(Run<?> run, Jobs jobs, long now) {
+        if (!damage.isKnown() || run.raft.leader() != site.self() || run.serving() != null) hopefulAt = now;
         if (!damage.isKnown() || run.raft.leader() == Raft.NOBODY) return;
-        Leadership leadership = run.serving();
         if (run.raft.leader() != site.self()) {
-            ask(run.raft.leader(), true,
-                    () -> jobs.halt(new Halt(Halt.Remedy.DOUBT, String.valueOf(damage.problem()))));
-        } else if (leadership != null && now >= handOverAt) {
-            List<Integer> heirs = run.raft.log().members().voters().stream().filter(node -> node != site.self())
-                    .toList();
-            if (heirs.isEmpty() || !leadership.leader.handOver(heirs.get(Math.floorMod(handOvers++, heirs.size()))))
-                return;
+            ask(run.raft.leader(), true, () -> jobs.halt(new Halt(Halt.Remedy.DOUBT, String.valueOf(damage.problem()))));
+        } else if (now >= handOverAt && makeWay(run, now)) {
             handOverAt = now + tenureNanos;
             tenureNanos = Math.min(2 * tenureNanos, MAX_TENURE_NANOS);
         }
+    }
+
+    private boolean makeWay(Run<?> run, long now) {
+        List<Integer> heirs = run.raft.log().members().voters().stream().filter(node -> node != site.self()).toList();
+        if (heirs.isEmpty()) return false;
+        Leadership leadership = run.serving();
+        if (leadership != null) return leadership.leader.handOver(heirs.get(Math.floorMod(handOvers++, heirs.size())));
+        // It may never commit, if a follower that it needs has to copy the damaged file.
+        if (now - hopefulAt < tenureNanos) return false;
+        run.handle(run.raft::abdicate);
+        return true;
     }
 
     /** Has a replica that stopped in doubt rebuilt, or else go on with its files. */

@@ -29,7 +29,6 @@ import org.payledger.storage.files.Disk;
 /** The directory of one replica. The replica exists exactly when its log does, so the log is made last. It blocks. */
 public final class ReplicaDirectory {
     private static final String WITH_LOSS = "-lost-";
-    private static final long FIRST_AFTER_STATE = 3;
     private static final Codec<ForceOrder> ORDERS = Codec.of(ForceOrder.class);
 
     private final int group;
@@ -49,9 +48,9 @@ public final class ReplicaDirectory {
         }
         if (hasLog()) throw new FileAlreadyExistsException(log().toString(), null, "the group is here already");
         Membership founders = Membership.of(nodes);
-        Disk.deleteTree(root);
+        delete();
         // The log starts after the checkpoint, so a later member cannot catch up without copying it.
-        long first = state == null ? 1 : FIRST_AFTER_STATE;
+        long first = state == null ? 1 : Position.LAST_FOUNDING_INDEX;
         if (state != null) {
             Path draft = checkpoints().beginDraft(logId);
             try (Stream<Path> paths = Files.walk(state)) {
@@ -96,10 +95,6 @@ public final class ReplicaDirectory {
         throw new Damaged(root, new String(Files.readAllBytes(verdict()), StandardCharsets.UTF_8));
     }
 
-    /** Whether a log that ends here holds only what {@link #found} wrote. */
-    static boolean isFounding(Position last) {
-        return last.term() <= 1 && last.index() <= FIRST_AFTER_STATE && last.hash() == 0;
-    }
 
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
     void renew(int node, Lineage lineage, long logId) throws IOException {
@@ -142,11 +137,12 @@ public final class ReplicaDirectory {
     /** Removes the log in one step, so that a crash leaves no part of it under its name, and then the rest. */
     void delete() throws IOException {
         Path retired = root.resolve("retired");
-        Disk.deleteTree(retired);
         if (hasLog()) {
+            Disk.deleteTree(retired);
             Files.move(log(), retired);
-            Disk.sync(root);
         }
+        // An earlier run may have moved the log, and stopped before it synced that.
+        if (Files.exists(root)) Disk.sync(root);
         Disk.deleteTree(root);
     }
 

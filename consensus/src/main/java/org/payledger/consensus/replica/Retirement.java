@@ -52,7 +52,12 @@ final class Retirement {
                 return;
             }
         }
-        site.directory().delete();
+        if (held != null && theirs.isEmpty()) {
+            // The map has no node for the group, so a forced quorum has lost its founding.
+            LOG.warn("No node is meant to hold group {}. Its files here are now in {}", site.group(), site.directory().setAside(false));
+        } else {
+            site.directory().delete();
+        }
     }
 
     /** Returns null if there are no files, and throws if they are another node's. */

@@ -286,4 +286,16 @@ class ComingBackTest {
         }
         group.runFor(200);
     }
+
+    @Test
+    void foundersThatWereGivenDifferentListsEndWithTheFirstLeaders() {
+        Group group = new Group(1, 3);
+        group.machine(2).disk().erase();
+        Group.io(() -> group.directory(2).found(2, List.of(1, 2, 3), null, 1));
+        group.checks = false;
+        group.startAll();
+        group.write(1);
+        group.awaitAgreement();
+        assertThat(group.status(2).members()).containsExactly(0, 1, 2);
+    }
 }

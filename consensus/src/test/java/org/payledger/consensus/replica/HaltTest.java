@@ -253,6 +253,23 @@ class HaltTest {
         group.awaitAgreement();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aDamagedLeaderThatCannotCommitAfterAPowerLossMakesWay(int behind) throws IOException {
+        Group small = withCheckpoints();
+        int damaged = (behind + 1) % 3;
+        int sound = (behind + 2) % 3;
+        small.kill(behind);
+        small.write(60);
+        small.runFor(2_000);
+        small.losePower(0, 1, 2);
+        small.lost = letter -> letter.from() == sound && letter.message() instanceof Message.VoteRequest && !String.valueOf(small.status(damaged).problem()).contains("checksum");
+        small.startAll();
+        small.await("its files to be open", () -> small.raft(damaged) != null);
+        flipABitOfTheCheckpoint(small, damaged);
+        small.write(1);
+    }
+
     private static Group withCheckpoints() {
         Group small = new Group(1, 3);
         small.checkpointLogBytes = 32 << 10;

@@ -30,6 +30,7 @@ public final class Maps {
     private final CompletableFuture<String> unsupported = new CompletableFuture<>();
     private final AtomicInteger clusterVersion;
     private final AtomicLong registeredVersion = new AtomicLong();
+    private volatile @Nullable Member self;
     private volatile IntSupplier forcedQuorums = () -> 0;
 
     public Maps(ClusterMap first) {
@@ -74,7 +75,7 @@ public final class Maps {
         return clusterVersion.get();
     }
 
-    /** Completes, with a sentence for the operator, if this release turns out to be unable to serve the cluster. */
+    /** Completes, with a sentence for the operator, if this node turns out to be unable to serve the cluster. */
     public CompletableFuture<String> unsupported() {
         return unsupported;
     }
@@ -116,7 +117,19 @@ public final class Maps {
         adopt(map);
     }
 
+    /** Says which node this is. It takes no map in which that node is missing or is another. */
+    public void belongTo(int node) {
+        self = current().member(node);
+    }
+
     private void adopt(ClusterMap map) {
+        Member own = self;
+        if (own != null && map.cluster().equals(current().cluster()) && map.version() > current().version()
+                && (own.id() >= map.members().size() || !map.member(own.id()).peer().equals(own.peer()))) {
+            unsupported.complete("the cluster no longer knows this node, since a forced quorum has lost its addition."
+                    + " Move its directory aside, and add it again");
+            return;
+        }
         for (var old = current(); map.cluster().equals(old.cluster())
                 && map.version() > old.version(); old = current()) {
             clusterVersion.accumulateAndGet(map.clusterVersion(), Math::max);

@@ -78,6 +78,7 @@ public final class Node {
                 environment.storage(), (shard, voters) -> clock.microsFor(maps.current(), shard, voters),
                 maps::clusterVersion, loops, digests, environment.registry());
         digests.serve(hosts);
+        maps.belongTo(network.self());
         maps.overruleAfter(() -> forcedQuorumsAsSoleVoter(network.self()));
         routing = new Routing(network, loops, hosts::get,
                 shard -> shard == 0 && maps.isRegisterOverruled() ? null : hosts.get(shard), environment.chart());

@@ -10,7 +10,7 @@ import org.payledger.simulator.disk.Crash;
 
 /** Runs the nodes' audits among the faults. They must stay quiet on right books, and they have rotten replicas rebuilt. */
 final class Audits {
-    private static final Duration PATIENCE = Duration.ofMillis(100);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private final Cluster cluster;
     private final Map<NodeProcess, SimulatedAudit> audits = new LinkedHashMap<>();
@@ -23,7 +23,7 @@ final class Audits {
         if (!cluster.plan.faults().contains(Fault.AUDIT) || cluster.lostWrites) return;
         for (NodeProcess node : cluster.running()) {
             try {
-                if (node.isUp() && audits.computeIfAbsent(node, _ -> node.newAudit(this::await))
+                if (node.isUp() && !node.process.isPaused() && audits.computeIfAbsent(node, _ -> node.newAudit(answer -> await(node, answer)))
                         .round(cluster.scheduler.nowNanos()))
                     cluster.diary.reached.add(Rare.AUDITED);
             } catch (Crash _) {
@@ -36,9 +36,8 @@ final class Audits {
                 "The audit is quiet on right books", () -> audit.findings().getFirst().sentence()));
     }
 
-    private CompletableFuture<?> await(CompletableFuture<?> answer) {
-        return cluster.scheduler.runUntil(answer::isDone, PATIENCE)
-                ? answer
-                : CompletableFuture.failedFuture(new TimeoutException());
+    private CompletableFuture<?> await(NodeProcess node, CompletableFuture<?> answer) {
+        cluster.scheduler.runUntil(() -> answer.isDone() || !node.isUp(), PATIENCE);
+        return answer.isDone() ? answer : CompletableFuture.failedFuture(new TimeoutException());
     }
 }

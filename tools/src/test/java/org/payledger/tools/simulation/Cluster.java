@@ -1,5 +1,7 @@
 package org.payledger.tools.simulation;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -99,7 +101,17 @@ final class Cluster {
                 plan.zones() == 0 ? "" : "zone-" + name % plan.zones(), replaces);
     }
 
-    void install(int id, ClusterMap map, NodeProcess.@Nullable Origin origin) {
+    /** Starts a node that has been added, once. Its number may be that of a node whose addition was lost. */
+    void setUp(Member member, ClusterMap map) {
+        ClusterMap before = installed.get(member.id());
+        if (before != null && before.member(member.id()).url().equals(member.url())) return;
+        installed.put(member.id(), map);
+        machine(member.id()).kill();
+        erase(member.id());
+        start(member.id());
+    }
+
+    private void install(int id, ClusterMap map, NodeProcess.@Nullable Origin origin) {
         installed.put(id, map);
         windows.watch(machine(id));
         if (plan.reordersNames()) machine(id).disk().reorderNames();
@@ -135,6 +147,18 @@ final class Cluster {
         }
     }
 
+    void discardReplica(NodeProcess node, int shard) {
+        if (!node.isUp()) return;
+        node.machine.kill();
+        Path replicas = NodeProcess.directoryOn(node.machine.disk()).consensus();
+        try {
+            Files.move(replicas.resolve("group-" + shard), replicas.resolve("discarded-" + scheduler.nowNanos()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        start(node.id);
+    }
+
     List<Integer> ids() {
         return List.copyOf(installed.keySet());
     }
@@ -154,10 +178,16 @@ final class Cluster {
             var started = new NodeProcess(id, machine, process, plan, scheduler.random().split());
             processes.put(id, started);
             invariants.watch(started);
+            started.unsupported().thenAccept(why -> scheduler.after(0, () -> disown(started, why)));
         } catch (IOException e) {
             diary.note("node " + id + " cannot start: " + e);
             machine.kill();
         }
+    }
+
+    private void disown(NodeProcess node, String why) {
+        diary.require(lostWrites, "No node stops without a reason", () -> why);
+        if (node.isUp()) node.machine.kill();
     }
 
     /** Starts a process on the spare machine that claims to be a node. */

@@ -125,6 +125,11 @@ final class NodeProcess {
         return node != null && process.isAlive();
     }
 
+    /** A real node stops when this completes. */
+    CompletableFuture<String> unsupported() {
+        return maps.unsupported();
+    }
+
     ClusterMap map() {
         return maps.current();
     }

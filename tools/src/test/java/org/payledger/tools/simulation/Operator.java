@@ -44,10 +44,7 @@ final class Operator {
         Integer replaces = random.nextInt(3) == 0 ? random.nextInt(cluster.plan.nodes()) : null;
         // A late repeat would add the address anew if its node had been drained meanwhile.
         command(map -> memberOf(map, name).isPresent() ? map : cluster.adding(map, name, replaces),
-                map -> memberOf(map, name).map(Member::id).filter(id -> !cluster.ids().contains(id)).ifPresent(id -> {
-                    cluster.install(id, map, null);
-                    cluster.start(id);
-                }));
+                map -> memberOf(map, name).ifPresent(member -> cluster.setUp(member, map)));
         perhapsAwait(Operator::isCopying);
     }
 
