@@ -51,7 +51,8 @@ final class Repair {
         if (!damage.isKnown() || run.raft.leader() != site.self() || run.serving() != null) hopefulAt = now;
         if (!damage.isKnown() || run.raft.leader() == Raft.NOBODY) return;
         if (run.raft.leader() != site.self()) {
-            ask(run.raft.leader(), true, () -> jobs.halt(new Halt(Halt.Remedy.DOUBT, String.valueOf(damage.problem()))));
+            ask(run.raft.leader(), true,
+                    () -> jobs.halt(new Halt(Halt.Remedy.DOUBT, String.valueOf(damage.problem()))));
         } else if (now >= handOverAt && makeWay(run, now)) {
             handOverAt = now + tenureNanos;
             tenureNanos = Math.min(2 * tenureNanos, MAX_TENURE_NANOS);

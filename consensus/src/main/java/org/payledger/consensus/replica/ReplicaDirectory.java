@@ -95,7 +95,6 @@ public final class ReplicaDirectory {
         throw new Damaged(root, new String(Files.readAllBytes(verdict()), StandardCharsets.UTF_8));
     }
 
-
     /** Replaces the replica with an empty one that is marked as damaged. Its files stay until it has caught up. */
     void renew(int node, Lineage lineage, long logId) throws IOException {
         String suffix = "-" + Long.toHexString(logId);

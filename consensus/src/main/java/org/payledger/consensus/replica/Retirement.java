@@ -54,7 +54,8 @@ final class Retirement {
         }
         if (held != null && theirs.isEmpty()) {
             // The map has no node for the group, so a forced quorum has lost its founding.
-            LOG.warn("No node is meant to hold group {}. Its files here are now in {}", site.group(), site.directory().setAside(false));
+            LOG.warn("No node is meant to hold group {}. Its files here are now in {}", site.group(),
+                    site.directory().setAside(false));
         } else {
             site.directory().delete();
         }

@@ -263,7 +263,8 @@ class HaltTest {
         small.write(60);
         small.runFor(2_000);
         small.losePower(0, 1, 2);
-        small.lost = letter -> letter.from() == sound && letter.message() instanceof Message.VoteRequest && !String.valueOf(small.status(damaged).problem()).contains("checksum");
+        small.lost = letter -> letter.from() == sound && letter.message() instanceof Message.VoteRequest
+                && !String.valueOf(small.status(damaged).problem()).contains("checksum");
         small.startAll();
         small.await("its files to be open", () -> small.raft(damaged) != null);
         flipABitOfTheCheckpoint(small, damaged);

@@ -23,8 +23,9 @@ final class Audits {
         if (!cluster.plan.faults().contains(Fault.AUDIT) || cluster.lostWrites) return;
         for (NodeProcess node : cluster.running()) {
             try {
-                if (node.isUp() && !node.process.isPaused() && audits.computeIfAbsent(node, _ -> node.newAudit(answer -> await(node, answer)))
-                        .round(cluster.scheduler.nowNanos()))
+                if (node.isUp() && !node.process.isPaused()
+                        && audits.computeIfAbsent(node, _ -> node.newAudit(answer -> await(node, answer)))
+                                .round(cluster.scheduler.nowNanos()))
                     cluster.diary.reached.add(Rare.AUDITED);
             } catch (Crash _) {
                 // Its machine has died meanwhile.

@@ -161,7 +161,8 @@ final class Invariants {
         if (status.phase() == Phase.REJOINING && status.appliedIndex() > 0) diary.reached.add(Rare.REJOINING);
         if (status.phase() != Phase.HALTED && !damaged) return;
         diary.reached.add(Rare.HALT);
-        if (cluster.lostWrites && shard >= cluster.plan.shards() && problem.contains("leads with a history that lacks")) {
+        if (cluster.lostWrites && shard >= cluster.plan.shards()
+                && problem.contains("leads with a history that lacks")) {
             // The shard was founded both before and after shard 0 was forced. The runbook has an operator choose.
             cluster.scheduler.after(0, () -> cluster.discardReplica(node, shard));
             return;

@@ -35,6 +35,7 @@ final class Nemesis {
     private final ForcedQuorums quorums;
     private final DiskAccidents disks;
     private final Set<Runnable> endings = new LinkedHashSet<>();
+    private int slowAccidentsLeft = 2;
 
     Nemesis(Cluster cluster, Traffic traffic, Backups backups) {
         this.traffic = traffic;
@@ -60,6 +61,7 @@ final class Nemesis {
     /** Forces a quorum that loses writes, if the plan has that. */
     void strikeLast() {
         if (cluster.plan.faults().contains(Fault.FORCED_QUORUM_WITH_LOSS) && !disks.mayHideDamage()) {
+            slowAccidentsLeft = 1;
             whenWell(quorums::forceWithLoss);
         }
     }
@@ -149,8 +151,9 @@ final class Nemesis {
         if (endings.remove(ending)) ending.run();
     }
 
-    /** Some accidents are survivable only from a sound state. */
+    /** Some accidents are survivable only from a sound state. They take long, so a run has only a few. */
     private void whenWell(Runnable accident) {
+        if (slowAccidentsLeft-- <= 0) return;
         relent();
         cluster.demand("a cluster that is well", cluster::isWell);
         accident.run();

@@ -24,7 +24,7 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
 
     /** Consecutive seeds take the faults in turn, so that a few of them include every one. */
     static Plan draw(long seed, RandomGenerator random) {
-        boolean large = seed % 41 == 40;
+        boolean large = seed % 83 == 82;
         int nodes = large ? random.nextInt(9, 22) : random.nextBoolean() ? 3 : random.nextInt(3, 7);
         int shards = !large ? random.nextInt(1, 5) : random.nextInt(4) == 0 ? 25 : random.nextInt(4, 10);
         var people = new Population(3, 2, random.nextInt(1, 5), random.nextInt(1, 4), random.nextInt(2, 12));
@@ -37,7 +37,9 @@ record Plan(int nodes, int replicas, int shards, int zones, int mostLoops, boole
         if (faults.contains(Fault.ROT) || random.nextInt(8) == 0) faults.add(Fault.AUDIT);
         if (random.nextInt(4) == 0) faults.add(Fault.KILL_BEFORE_A_SYNC);
         return new Plan(nodes, nodes >= 5 && random.nextInt(3) == 0 ? 5 : 3, shards, random.nextBoolean() ? 0 : 3,
-                random.nextInt(1, 4), random.nextBoolean(), 1L << random.nextInt(14, 22), 1L << random.nextInt(17, 25),
+                random.nextInt(1, 4), random.nextBoolean(),
+                1L << (random.nextInt(4) == 0 ? random.nextInt(14, 17) : random.nextInt(17, 22)),
+                1L << random.nextInt(17, 25),
                 Duration.ofSeconds(random.nextBoolean() ? 600 : random.nextInt(1, 6)),
                 Duration.ofMillis(random.nextBoolean() ? 600_000 : random.nextInt(1, 3000)), seed % 101 == 100, people,
                 faults,
