@@ -38,14 +38,17 @@ public interface DurableStore extends Store, AutoCloseable {
      */
     void restore(Path directory);
 
-    /** The state as it is now, for another thread to read. Cheap. Close it soon: it pins memory and files. */
+    /**
+     * The state as it is now, for another thread to read. Cheap. Close it soon: it pins memory and files. If it pins too
+     * much, the store takes it back, and its reads throw {@link java.util.concurrent.CancellationException}.
+     */
     StoreView view();
 
     /** A check of every file that the store uses, or would open after a restart, for another thread to run. Cheap. */
     FileCheck checkFiles();
 
     /**
-     * Whether flushes have kept up with writes. If not, the owner must write no more until {@code wake} has run, for
+     * Whether flushes, and the closing of views, have kept up with writes. If not, the owner must write no more until {@code wake} has run, for
      * only that bounds the store's memory. Writes themselves never wait.
      */
     boolean hasRoom(Runnable wake);

@@ -9,7 +9,8 @@ import org.payledger.storage.lsm.LsmStorage;
 /** A node's stores, with the memory budget that they share. It has no threads and reads no clock. Thread-safe. */
 public interface Storage {
     /**
-     * @param memoryBytes a budget for the write buffers and caches of all stores together
+     * @param memoryBytes a budget for the write buffers and caches of all stores together; the tables that they
+     *     hold whole may take four times as much, as far as {@link MemoryLimits} allow
      * @param random names files and salts hashes, so no two processes may share its sequence; the engine takes it over
      */
     static Storage create(long memoryBytes, RandomGenerator random) {

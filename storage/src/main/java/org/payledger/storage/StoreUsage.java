@@ -5,6 +5,7 @@ package org.payledger.storage;
  *
  * @param diskBytes the size of its live files
  * @param indexBytes the memory for filters and indexes, which grows with the data
- * @param bufferBytes the memory for writes that are not yet in files, which the budget bounds
+ * @param residentBytes the memory for the tables that are held whole, above all the accounts
+ * @param bufferBytes the memory for recent writes, and for what views keep of them, which the budget bounds
  */
-public record StoreUsage(long diskBytes, long indexBytes, long bufferBytes) {}
+public record StoreUsage(long diskBytes, long indexBytes, long residentBytes, long bufferBytes) {}

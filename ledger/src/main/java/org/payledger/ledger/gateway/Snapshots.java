@@ -25,6 +25,8 @@ final class Snapshots {
     private static final int QUERY_COST = 100;
     /** More for a query that stopped within its range, and so may have looked at thousands of rows. */
     private static final int SCAN_COST = 2000;
+    /** With the pauses of {@link Calls#pause}, about ten seconds. */
+    private static final int MAX_RECOUNT_TRIES = 200;
 
     /** Where a listing of balances goes on. */
     private record Cursor(long asOf, int slot, String id, int endSlot) {}
@@ -39,7 +41,7 @@ final class Snapshots {
 
     CompletableFuture<Snapshot> take() {
         return now().thenCompose(asOf -> tickAll().thenCompose(statuses -> Futures
-                .all(IntStream.range(0, statuses.size()).boxed().toList(), shard -> recount(shard, asOf))
+                .all(IntStream.range(0, statuses.size()).boxed().toList(), shard -> recount(shard, asOf, 0))
                 .thenApply(recounts -> {
                     Map<String, Exact> totals = new TreeMap<>();
                     // The running totals are zero, but name a currency that is newer than a slow count.
@@ -58,11 +60,12 @@ final class Snapshots {
         return tickAll().thenApply(_ -> calls.clock());
     }
 
-    private CompletableFuture<List<Total>> recount(int shard, long after) {
+    private CompletableFuture<List<Total>> recount(int shard, long after, int tries) {
+        if (tries == MAX_RECOUNT_TRIES) throw new Unavailable("shard " + shard + " is counting its balances", false);
         return calls.read(shard, new Query.Recount(after)).thenCompose(
                 reply -> reply instanceof Reply.Totals(List<Total> totals)
                         ? completedFuture(totals)
-                        : recount(shard, after));
+                        : calls.pause(tries).thenCompose(_ -> recount(shard, after, tries + 1)));
     }
 
     /** Fails unless some shard has reached the time, so that no caller can push the ledger's clock ahead. */

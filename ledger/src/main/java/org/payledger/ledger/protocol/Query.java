@@ -70,7 +70,7 @@ public sealed interface Query {
     @Tag(120)
     record ClaimOf(@Fixed long keyPrefix) implements Query {}
 
-    /** The sums of the stored balances, counted after a time. Each call counts a page. */
+    /** The sums of the stored balances, counted after a time. Until they are, the reply is Later. */
     @Tag(121)
     record Recount(long after) implements Query {}
 

@@ -39,7 +39,6 @@ final class AccountBook {
     private final Store store;
     private final Header header;
     private final Territory territory;
-    private final Recount recount;
     private final Slice found = new Slice();
     private final Decoder in = new Decoder(new byte[0]);
     private final Encoder out = new Encoder(128);
@@ -51,13 +50,12 @@ final class AccountBook {
     /** The debtors that this log entry has left with rights. They are sorted, so that no order of loading matters. */
     private final NavigableSet<String> ableToRepay = new TreeSet<>();
 
-    AccountBook(Store store, Header header, Territory territory, Recount recount) {
+    AccountBook(Store store, Header header, Territory territory) {
         rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
         spans = new Rows<>(store, Table.SPANS, AccountRow.Span.class);
         this.store = store;
         this.header = header;
         this.territory = territory;
-        this.recount = recount;
     }
 
     @Nullable
@@ -207,7 +205,6 @@ final class AccountBook {
             ableToRepay.add(account.id());
         }
         account.addChangeTo(header.totals);
-        recount.posted(account);
         replaced.note(account, out);
         store.put(Table.ACCOUNTS, account.bytes, account.keyLength, out.array(), 0, out.size());
         account.stored(out.array(), 0, out.size());

@@ -105,6 +105,7 @@ final class ReadSet {
             boolean warm = named.count() == 0 || store.prefetch(table, named);
             boolean leadsOn = table == Table.CLAIMS || table == Table.RESULTS;
             for (int i = 0; (leadsOn || !warm) && i < named.count(); i++) {
+                if (named.isAbsent(i)) continue;
                 blocked = named.isCold(i);
                 if (leadsOn && !blocked) follow(table, copy(named, i), named.length(i));
                 if (blocked) missing().rows.add(new Row(table, Arrays.copyOf(copy(named, i), named.length(i))));

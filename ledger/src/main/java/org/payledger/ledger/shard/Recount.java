@@ -1,75 +1,66 @@
 package org.payledger.ledger.shard;
 
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.model.Total;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
- * Adds up the stored balances a page at a time, for snapshots. The running totals would not show a row that was changed
- * behind the ledger's back. Postings to rows that a pass has already counted are added to it, so a pass ends with the
- * exact sum at that moment, however long it took. It is not replicated, and no command depends on it.
+ * Adds up the stored balances, for snapshots. The running totals would not show a row that was changed behind the
+ * ledger's back. It is not replicated, and no command depends on it.
  */
-final class Recount {
-    private static final int ROWS_PER_PAGE = 2000;
-    /** A pass that takes longer may outlast the request that started it. */
+public final class Recount {
+    /** Runs a count against the store as it is now, and completes on the shard's thread. */
+    @FunctionalInterface
+    public interface Counter {
+        CompletableFuture<List<Total>> run(Function<StoreReader, List<Total>> count);
+    }
+
+    /** A count that takes longer may outlast the request that started it. */
     private static final long SLOW_MICROS = 2_000_000;
-    /** For this long, a slow pass serves that request's retries, and an unfinished one may go on. */
+    /** For this long, a slow count serves that request's retries. */
     private static final long RETRY_MICROS = 30_000_000;
 
-    private final Rows<AccountRow> rows;
     private final Header header;
-    private CurrencyTotals sums = new CurrencyTotals();
-    /** The first row that the pass has not counted. It is empty between passes. */
-    private byte[] next = RowKeys.FIRST;
-    private long began;
-    private long advanced;
+    private Counter counter;
+    private CompletableFuture<?> counting = CompletableFuture.completedFuture(true);
     private List<Total> lastTotals = List.of();
-    /** The last pass serves the snapshots of earlier times than this. */
+    /** The last count serves the snapshots of earlier times than this. */
     private long servesBefore;
 
-    Recount(Store store, Header header) {
-        rows = new Rows<>(store, Table.ACCOUNTS, AccountRow.class);
+    Recount(StoreReader store, Header header) {
         this.header = header;
+        counter = count -> CompletableFuture.completedFuture(count.apply(store));
     }
 
-    /** Called before an account's row is written. */
-    void posted(Account account) {
-        if (next.length > 0 && Arrays.compareUnsigned(account.bytes, 0, account.keyLength, next, 0, next.length) < 0) {
-            account.addChangeTo(sums);
-        }
-    }
-
-    byte[] cursor() {
-        return next;
-    }
-
-    /** Makes a copy of a shard count the page that the shard itself would count next. */
-    void skipTo(byte[] cursor) {
-        next = cursor;
-        advanced = header.clock;
+    void countWith(Counter other) {
+        counter = other;
     }
 
     Reply answer(Query.Recount query) {
-        if (query.after() >= servesBefore) advance();
+        if (query.after() >= servesBefore && counting.isDone()) {
+            long began = header.clock;
+            counting = counter.run(Recount::count).thenAccept(totals -> {
+                lastTotals = totals;
+                servesBefore = header.clock - began > SLOW_MICROS ? header.clock + RETRY_MICROS : began;
+            });
+        }
         return query.after() < servesBefore ? new Reply.Totals(lastTotals) : Reply.LATER;
     }
 
-    private void advance() {
-        if (next.length == 0 || header.clock - advanced > RETRY_MICROS) {
-            next = RowKeys.FIRST;
-            sums = new CurrencyTotals();
-            began = header.clock;
-        }
-        advanced = header.clock;
-        Rows.Page<AccountRow> page = rows.page(next, _ -> true, ROWS_PER_PAGE);
-        page.rows().forEach(row -> sums.add(row.value().currency(), row.value().sums().balance()));
-        next = page.next();
-        if (next.length > 0) return;
-        lastTotals = sums.list();
-        servesBefore = header.clock - began > SLOW_MICROS ? header.clock + RETRY_MICROS : began;
+    private static List<Total> count(StoreReader store) {
+        CurrencyTotals sums = new CurrencyTotals();
+        Account account = new Account();
+        Decoder in = new Decoder(new byte[0]);
+        store.forEachValue(Table.ACCOUNTS, row -> {
+            account.load(in.reset(row.bytes, row.offset, row.length));
+            sums.add(account.currency, account.balance());
+        });
+        return sums.list();
     }
 }

@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
@@ -85,8 +86,8 @@ public final class Shard {
         keyLifeMicros = rules.keyLifeMicros();
         territory = new Territory(number, genesis, store, header);
         journal = new Journal(number, store, header);
-        recount = new Recount(store, header);
-        book = new AccountBook(store, header, territory, recount);
+        recount = new Recount(rows, header);
+        book = new AccountBook(store, header, territory);
         leaps = new Leaps(store, header, number < genesis.shards());
         holds = new Holds(store, header, book, journal, leaps);
         History history = new History(store, journal);
@@ -118,11 +119,15 @@ public final class Shard {
         return prefetcher;
     }
 
-    /** Makes copies of this shard, on any thread, from views of its store. They write nothing to it. */
+    /** Has the balances counted elsewhere. Until then a snapshot's count holds up the shard's own thread. */
+    public void countWith(Recount.Counter counter) {
+        recount.countWith(counter);
+    }
+
+    /** Makes copies of this shard, on any thread, from views of its store. They write nothing to it, and count nothing. */
     Function<StoreReader, Shard> copies() {
-        byte[] counted = recount.cursor();
         return opener.andThen(copy -> {
-            copy.recount.skipTo(counted);
+            copy.countWith(_ -> new CompletableFuture<>());
             return copy;
         });
     }

@@ -1,36 +1,50 @@
 package org.payledger.ledger.store;
 
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** A reusable list of keys, which lie end to end in one array. */
 public final class Keys {
+    private static final byte COLD = 1;
+    private static final byte ABSENT = 2;
+
     private byte[] bytes = new byte[256];
     private int[] starts = new int[16];
-    private final BitSet cold = new BitSet();
+    private byte[] marks = new byte[16];
     private int count;
 
     public void clear() {
         count = 0;
-        cold.clear();
     }
 
     /** Copies a key in. */
     public void add(byte[] key, int offset, int length) {
         int at = starts[count];
         if (at + length > bytes.length) bytes = Arrays.copyOf(bytes, 2 * (at + length));
-        if (++count == starts.length) starts = Arrays.copyOf(starts, 2 * count);
+        marks[count] = 0;
+        if (++count == starts.length) {
+            starts = Arrays.copyOf(starts, 2 * count);
+            marks = Arrays.copyOf(marks, 2 * count);
+        }
         System.arraycopy(key, offset, bytes, at, length);
         starts[count] = at + length;
     }
 
     /** Notes that reading a key may have to wait for the disk. */
     public void markCold(int index) {
-        cold.set(index);
+        marks[index] = COLD;
     }
 
     public boolean isCold(int index) {
-        return cold.get(index);
+        return marks[index] == COLD;
+    }
+
+    /** Notes that a key has no row. A store need not. */
+    public void markAbsent(int index) {
+        marks[index] = ABSENT;
+    }
+
+    public boolean isAbsent(int index) {
+        return marks[index] == ABSENT;
     }
 
     public int count() {

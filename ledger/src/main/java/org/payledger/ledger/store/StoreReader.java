@@ -2,6 +2,7 @@ package org.payledger.ledger.store;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The reading half of a {@link Store}. Damage is thrown, never returned. Callers do not change returned arrays. */
@@ -39,6 +40,16 @@ public interface StoreReader {
 
     /** Visits the rows whose key is at least {@code from}, in unsigned byte order, until the visitor stops. */
     void scan(Table table, byte[] from, RowVisitor visitor);
+
+    /** Visits every value of a table, in any order, which may be much quicker than a scan. */
+    default void forEachValue(Table table, Consumer<Slice> visitor) {
+        Slice slice = new Slice();
+        scan(table, new byte[0], (_, value) -> {
+            slice.set(value, 0, value.length);
+            visitor.accept(slice);
+            return true;
+        });
+    }
 
     /** Whether {@link #read} would be answered without waiting for the disk, or would throw. */
     default boolean prefetchRecord(long position) {

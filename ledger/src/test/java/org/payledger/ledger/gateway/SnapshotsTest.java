@@ -1,12 +1,14 @@
 package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.codec.Codec;
@@ -14,8 +16,6 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Total;
-import org.payledger.ledger.protocol.Query;
-import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Store;
@@ -59,22 +59,27 @@ final class SnapshotsTest extends LedgerScript {
 
         raise(ann, 5000);
         assertThat(totals()).containsExactly(new Total(USD, Exact.valueOf(5000)));
+    }
 
-        // A count that outlasts its request, with postings on both sides of its cursor, serves the retry.
-        raise(ann, 2000);
-        Query.Recount slow = new Query.Recount(world.await(gateway.advanceTime(0)));
-        for (int page = 0; world.await(gateway.calls.read(0, slow)) instanceof Reply.Later; page++) {
-            world.pass(1_000_000);
-            applied(transfer("funding:USD", late.get(page), 7));
-        }
-        Arrays.fill(port.frames, 0);
-        assertThat(world.await(counted.snapshot()).totals()).containsExactly(new Total(USD, Exact.valueOf(7000)));
-        assertThat(port.frames[0]).isLessThan(5);
+    @Test
+    void aCountThatOutlastsItsRequestServesTheRetriesForAWhile() {
+        List<Runnable> counts = new ArrayList<>();
+        world.shard(0).countWith(count -> {
+            List<Total> sums = count.apply(world.store(0));
+            CompletableFuture<List<Total>> later = new CompletableFuture<>();
+            counts.add(() -> later.complete(sums));
+            return later;
+        });
+        raise(ann, 5000);
+        assertThatThrownBy(this::totals).hasMessageContaining("counting");
+        world.await(gateway.advanceTime(0));
+        assertThat(counts).hasSize(1);
+        counts.getFirst().run();
+        assertThat(totals()).containsExactly(new Total(USD, Exact.valueOf(5000)));
 
-        raise(ann, 1000);
         world.pass(31_000_000);
         world.await(gateway.advanceTime(0));
-        assertThat(totals()).containsExactly(new Total(USD, Exact.valueOf(8000)));
+        assertThatThrownBy(this::totals).hasMessageContaining("counting");
     }
 
     private List<Total> totals() {

@@ -147,4 +147,8 @@ final class SimulatedShard {
             batch.get(i).reply.accept(replies.get(i));
         }
     }
+
+    Shard shard() {
+        return shard;
+    }
 }

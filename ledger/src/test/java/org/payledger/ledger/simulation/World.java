@@ -201,6 +201,10 @@ public final class World {
         map = map.assign(from, to, target);
     }
 
+    public Shard shard(int shard) {
+        return shards.get(shard).shard();
+    }
+
     public Store store(int shard) {
         return shards.get(shard).store;
     }

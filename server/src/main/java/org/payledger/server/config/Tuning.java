@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.MemoryLimits;
 
 /** Optional settings. Each method gives a setting or its default, which follows the JVM's cores and heap. */
 // A file that 0.3.0 read may have these settings, which no longer mean anything.
@@ -29,9 +30,8 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         atLeast("warm_up_seconds", warmUpSeconds, 0);
     }
 
-    /** The audit's views keep old memtables alive, so under heavy writing the stores may hold twice this and more. */
     public long storeMemoryBytes() {
-        return storeMemoryMb == null ? Runtime.getRuntime().maxMemory() / 5 : (long) storeMemoryMb << 20;
+        return storeMemoryMb == null ? MemoryLimits.defaultBufferBytes() : (long) storeMemoryMb << 20;
     }
 
     public int loopCount() {

@@ -85,6 +85,8 @@ public final class Hosts {
         gauge(host, "waiting.bytes", "Frames that wait for the log or a quorum round", ShardHost::waitingBytes);
         gauge(host, "disk.bytes", "The store's files", it -> it.usage().diskBytes());
         gauge(host, "index.bytes", "Memory for the store's filters and indexes", it -> it.usage().indexBytes());
+        gauge(host, "resident.bytes", "Memory for the tables that are held whole", it -> it.usage().residentBytes());
+        gauge(host, "buffer.bytes", "Memory for the store's recent writes", it -> it.usage().bufferBytes());
         open.put(shard, host);
         return host;
     }

@@ -161,7 +161,7 @@ public final class ShardHost {
     }
 
     public StoreUsage usage() {
-        return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0));
+        return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0, 0));
     }
 
     /** See {@link Shard#lagMicros}. */

@@ -2,18 +2,26 @@ package org.payledger.server.host;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
+import org.payledger.storage.StoreView;
 import org.payledger.storage.files.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica's ledger and the store under it, which are replaced together. Only the replica's own calls change them. */
 final class ShardState {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
+    private static final long QUICKLY_COUNTED_BYTES = 256 << 20;
+
     record Open(Shard shard, DurableStore store) {}
 
     private final Storage storage;
@@ -58,7 +66,9 @@ final class ShardState {
         DurableStore store = old == null ? openStore() : old.store();
         try {
             if (checkpoint != null) store.restore(checkpoint);
-            open = new Open(shards.apply(store), store);
+            Shard shard = shards.apply(store);
+            shard.countWith(count -> onWorker(store, count));
+            open = new Open(shard, store);
         } finally {
             if (open == null) store.close();
         }
@@ -68,6 +78,19 @@ final class ShardState {
         Open old = open;
         open = null;
         if (old != null) old.store().close();
+    }
+
+    /** A long count yields to payments. A short one is soon over, and a busy core must not starve it. */
+    private <T> CompletableFuture<T> onWorker(DurableStore store, Function<StoreReader, T> count) {
+        StoreView view = store.view();
+        long bytes = store.usage().diskBytes();
+        return loop.offload(bytes < QUICKLY_COUNTED_BYTES ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND, () -> {
+            try (view) {
+                return count.apply(view);
+            }
+        }).whenComplete((_, failure) -> {
+            if (failure != null) LOG.warn("Could not count the balances in {}: {}", directory, failure.toString());
+        });
     }
 
     private DurableStore openStore() throws IOException {

@@ -11,14 +11,15 @@ import java.util.Arrays;
 final class Bytes {
     static final byte[] NONE = {};
     static final int MAX_VARINT_BYTES = 5;
+    /** Filters store this hash, so it is part of the format. */
+    static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final Hasher64 HASHER = Hashing.xxh3_64();
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Bytes() {}
 
-    /** Filters store this hash, so it is part of the format. */
     static long hash(byte[] bytes, int offset, int length) {
         return HASHER.hashBytesToLong(bytes, offset, length);
     }
@@ -40,6 +41,11 @@ final class Bytes {
         byte[] key = new byte[Long.BYTES];
         putLong(key, 0, prefix ^ Long.MIN_VALUE);
         return key;
+    }
+
+    /** Eight bytes in the order that chunks have. */
+    static long getWord(byte[] bytes, int offset) {
+        return (long) WORDS.get(bytes, offset);
     }
 
     static int getInt(byte[] bytes, int offset) {

@@ -1,36 +1,66 @@
 package org.payledger.storage.lsm;
 
-import java.util.Queue;
+import java.lang.foreign.Arena;
+import java.lang.ref.Cleaner;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/** Recycles the memtables' chunks, which would otherwise be copied by every young collection. Thread-safe. */
+/** Hands out the memory of memtables, which lies outside the heap, and keeps some for the next. Thread-safe. */
 final class ChunkPool {
-    /** Each read of an array also reads its length, so a large memtable's chunks must be few enough to stay cached. */
-    static final int CHUNK_BYTES = 1 << 20;
+    /** One huge page, so that reading a large memtable at random needs few translations of addresses. */
+    static final int LARGE_BYTES = 2 << 20;
     /** A memtable's first chunks are small, as most tables are. */
-    static final int SMALL_CHUNK_BYTES = 1 << 16;
+    static final int SMALL_BYTES = 1 << 16;
 
-    final IndexPool indexes;
-    /** Mixed into the memtables' hashes. Callers choose their keys, and must not be able to choose their slots. */
-    final long scrambler;
-    private final Queue<byte[]> free;
-    private final Queue<byte[]> freeSmall;
+    private static final int STOCK = 8;
+    /** Frees the chunks of a store that was never closed. */
+    private static final Cleaner CLEANER = Cleaner.create();
 
-    ChunkPool(long maxBytes, long scrambler) {
-        this.scrambler = scrambler;
-        indexes = new IndexPool(maxBytes / 2);
-        free = new LinkedBlockingQueue<>(Math.clamp(maxBytes / CHUNK_BYTES, 1, Integer.MAX_VALUE));
-        freeSmall = new LinkedBlockingQueue<>(Math.clamp(maxBytes / 8 / SMALL_CHUNK_BYTES, 1, Integer.MAX_VALUE));
+    /** Its {@link Memory} may be used only while the chunk itself is reachable. */
+    static final class Chunk {
+        final long address;
+        final int size;
+        private final Cleaner.Cleanable memory;
+
+        @SuppressWarnings("MustBeClosedChecker")
+        private Chunk(int size) {
+            this.size = size;
+            Arena arena = Arena.ofShared();
+            address = arena.allocate(size, size == LARGE_BYTES ? LARGE_BYTES : BloomFilter.LINE_BYTES).address();
+            memory = CLEANER.register(this, arena::close);
+        }
     }
 
-    /** A chunk with any contents. */
-    byte[] take(int bytes) {
-        byte[] chunk = bytes == CHUNK_BYTES ? free.poll() : bytes == SMALL_CHUNK_BYTES ? freeSmall.poll() : null;
-        return chunk != null ? chunk : new byte[bytes];
+    private final BlockingQueue<Chunk> large;
+    private final BlockingQueue<Chunk> small;
+    private final AtomicBoolean low = new AtomicBoolean();
+
+    /** @param spareBytes how much it may keep that is not in use */
+    ChunkPool(long spareBytes) {
+        large = new LinkedBlockingQueue<>(Math.clamp(spareBytes * 3 / 4 / LARGE_BYTES, 1, Integer.MAX_VALUE));
+        small = new LinkedBlockingQueue<>(Math.clamp(spareBytes / 4 / SMALL_BYTES, 64, Integer.MAX_VALUE));
     }
 
-    void give(byte[] chunk) {
-        if (chunk.length == CHUNK_BYTES) free.offer(chunk);
-        else if (chunk.length == SMALL_CHUNK_BYTES) freeSmall.offer(chunk);
+    /** A chunk with any contents, of at least so many bytes. */
+    Chunk take(int bytes) {
+        if (bytes > LARGE_BYTES) return new Chunk(bytes);
+        Chunk spare = (bytes > SMALL_BYTES ? large : small).poll();
+        if (bytes > SMALL_BYTES && large.size() < STOCK && large.remainingCapacity() > 0) low.set(true);
+        return spare != null ? spare : new Chunk(bytes > SMALL_BYTES ? LARGE_BYTES : SMALL_BYTES);
+    }
+
+    /** Has a worker make large chunks ahead of need. In a virtual machine, touching a new one can take 10 ms. */
+    void restock(Workers workers) {
+        if (!low.get() || !low.compareAndSet(true, false)) return;
+        workers.once(() -> {
+            while (large.size() < STOCK && large.remainingCapacity() > 0)
+                give(new Chunk(LARGE_BYTES));
+        });
+    }
+
+    void give(Chunk chunk) {
+        int size = chunk.size;
+        if (size > LARGE_BYTES || !(size == LARGE_BYTES ? large : small).offer(chunk)) chunk.memory.clean();
     }
 }

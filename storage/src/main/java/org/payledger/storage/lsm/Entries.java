@@ -1,161 +1,261 @@
 package org.payledger.storage.lsm;
 
-import java.util.Arrays;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 
 /**
- * A memtable's entries, packed into chunks. An entry is one version of a row, and its <b>address</b> grows with its
- * age. One thread appends; others may read the entries whose addresses were safely published to them.
+ * A memtable's rows, packed into chunks. An entry is overwritten in place, after its old value has gone to the
+ * {@link UndoLog} if a mark needs it. One that no longer fits moves, and leaves its new <b>address</b> behind. One thread
+ * writes; others may read the entries whose addresses were safely published to them.
  *
  * <pre>
- * int32 address of the version before | int32 value length | uint16 key length | uint8 spare bytes | uint8 replaced
+ * int64 header:  48 bits stamp, or the new address | 2 bits state | 14 bits key length
+ * int32 lengths: 27 bits value length + 1 | 5 bits spare bytes
  * key | value | spare bytes
  * </pre>
  */
 final class Entries {
     static final int NONE = 0;
-    static final int ADDRESS_BITS = 28;
-    static final int MAX_KEY_BYTES = 0xFFFF;
+    static final int MAX_KEY_BYTES = (1 << 14) - 1;
 
-    private static final int VALUE_LENGTH = 4;
-    private static final int KEY_LENGTH = 8;
-    private static final int SPARE = 10;
-    private static final int REPLACED = 11;
-    private static final int HEADER_BYTES = 12;
-    private static final int ALIGNMENT = 4;
+    private static final int MAX_VALUE_BYTES = 1 << 26;
+    private static final int STAMP_SHIFT = 16;
+    /** The state of a row that no open mark knows an earlier value of. */
+    private static final long FIRST = 1 << 14;
+    private static final long MOVED = 1 << 15;
+    private static final int SPARE_BITS = 5;
+    private static final int MAX_SPARE = (1 << SPARE_BITS) - 1;
+    private static final int LENGTHS = Long.BYTES;
+    private static final int KEY = LENGTHS + Integer.BYTES;
+    private static final int ALIGNMENT = 8;
     private static final int SMALL_CHUNKS = 16;
-    private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.CHUNK_BYTES / ALIGNMENT);
+    private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.LARGE_BYTES / ALIGNMENT);
+    private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+    private static final int FIRST_ADDRESS = 1;
+    /** A chunk ends with at least this much, for a header of 0, and so that loading ahead stays within it. */
+    private static final int TAIL_BYTES = 2 * BloomFilter.LINE_BYTES;
 
-    private final ChunkPool pool;
-    /** Chunk 0 is never used, so that no entry has the address {@link #NONE}. */
-    private volatile byte[][] chunks = new byte[16][];
-    private int lastChunk;
-    private int used = ChunkPool.CHUNK_BYTES;
-    private int room;
+    private final Chunks chunks;
+    private final UndoLog undo;
+    private final int room;
+    private ChunkPool.Chunk last;
+    private int used = FIRST_ADDRESS * ALIGNMENT;
+    private int lastAddress;
     private long bytes;
+    private long garbageBytes;
 
-    Entries(ChunkPool pool) {
-        this.pool = pool;
+    /** @param room how many bytes a value may grow by before its entry must move */
+    Entries(ChunkPool pool, UndoLog undo, int room) {
+        this.undo = undo;
+        this.room = room;
+        chunks = new Chunks(pool);
+        last = chunks.add(ChunkPool.SMALL_BYTES);
     }
 
     long bytes() {
         return bytes;
     }
 
-    /** Whether half of the addresses are taken. */
+    /** About how much is taken by tombstones, and by entries that have moved. */
+    long garbageBytes() {
+        return garbageBytes;
+    }
+
+    /** Whether most of the addresses are taken. */
     boolean crowded() {
-        return lastChunk >= 1 << (ADDRESS_BITS - OFFSET_BITS - 1);
+        return chunks.count() > (Integer.MAX_VALUE >>> OFFSET_BITS) * 7 / 8;
     }
 
-    /** Above every address so far, and at most the next one. */
-    int end() {
-        return (lastChunk << OFFSET_BITS) + Math.min(used, ChunkPool.CHUNK_BYTES) / ALIGNMENT;
+    /** The highest address so far, or {@link #NONE}. */
+    int lastAddress() {
+        return lastAddress;
     }
 
-    int append(int previous, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
+    int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength) {
+        if (key.length > MAX_KEY_BYTES) throw new IllegalArgumentException("a key of " + key.length + " bytes");
+        return append(stamp << STAMP_SHIFT | FIRST | key.length, key, value, valueOffset, valueLength);
+    }
+
+    private int append(long header, Probe key, byte[] value, int valueOffset, int valueLength) {
+        if (valueLength > MAX_VALUE_BYTES) throw new IllegalArgumentException("a value of " + valueLength + " bytes");
         int stored = Math.max(valueLength, 0);
-        int needed = HEADER_BYTES + keyLength + stored;
-        // A row that was rewritten once will be again, and its varints grow.
-        int size = (needed + (previous == NONE ? 0 : Long.BYTES) + ALIGNMENT - 1) & -ALIGNMENT;
-        if (size > room) addChunk(size);
-        byte[] chunk = chunks[lastChunk];
-        int at = used;
-        Bytes.putInt(chunk, at, previous);
-        Bytes.putInt(chunk, at + VALUE_LENGTH, valueLength);
-        Bytes.putInt(chunk, at + KEY_LENGTH, keyLength | (size - needed) << Short.SIZE);
-        System.arraycopy(key, 0, chunk, at + HEADER_BYTES, keyLength);
-        System.arraycopy(value, valueOffset, chunk, at + HEADER_BYTES + keyLength, stored);
-        if (previous != NONE) chunk(previous)[offset(previous) + REPLACED] = 1;
+        int needed = KEY + key.length + stored;
+        int size = (needed + room + ALIGNMENT - 1) & -ALIGNMENT;
+        if (used + size + TAIL_BYTES > last.size) addChunk(size + TAIL_BYTES);
+        long at = last.address + used;
+        Memory.putLong(at, header);
+        Memory.putInt(at + LENGTHS, lengths(valueLength, size - needed));
+        Memory.put(at + KEY, key.bytes, key.offset, key.length);
+        Memory.put(at + KEY + key.length, value, valueOffset, stored);
+        lastAddress = (chunks.count() - 1) << OFFSET_BITS | used / ALIGNMENT;
         used += size;
-        room -= size;
         bytes += size;
-        return lastChunk << OFFSET_BITS | at / ALIGNMENT;
+        if (valueLength == Row.DELETED) garbageBytes += size;
+        return lastAddress;
     }
 
+    /** One above the usual size holds a single entry. */
     private void addChunk(int minBytes) {
-        bytes += room;
-        if (++lastChunk == chunks.length) chunks = Arrays.copyOf(chunks, 2 * lastChunk);
-        room = Math.max(minBytes, lastChunk <= SMALL_CHUNKS ? ChunkPool.SMALL_CHUNK_BYTES : ChunkPool.CHUNK_BYTES);
-        chunks[lastChunk] = pool.take(room);
+        Memory.putLong(last.address + used, 0);
+        bytes += last.size - used;
+        last = chunks.add(chunks.count() < SMALL_CHUNKS ? minBytes : Math.max(minBytes, ChunkPool.LARGE_BYTES));
         used = 0;
     }
 
-    /** Changes an entry's value in place, if it fits. */
-    boolean overwrite(int address, byte[] value, int valueOffset, int valueLength) {
-        byte[] chunk = chunk(address);
-        int at = offset(address);
+    long stamp(int address) {
+        return Memory.getLong(place(address)) >>> STAMP_SHIFT;
+    }
+
+    /** Gives an entry the present stamp, and keeps its value for the marks that are open. */
+    void restamp(int address) {
+        long at = place(address);
+        long header = Memory.getLong(at);
+        int keyLength = keyLength(header);
+        long next = undo.newestMark() == UndoLog.LOADED
+                ? undo.position() << STAMP_SHIFT | FIRST
+                : undo.append(header, at + KEY + keyLength, valueLength(Memory.getInt(at + LENGTHS))) << STAMP_SHIFT;
+        VarHandle.releaseFence();
+        Memory.putLong(at, next | keyLength);
+        VarHandle.storeStoreFence();
+    }
+
+    /** Changes the value of an entry that no open mark sees, and returns the address that it has then. */
+    int overwrite(int address, Probe key, byte[] value, int valueOffset, int valueLength) {
+        long at = place(address);
+        int lengths = Memory.getInt(at + LENGTHS);
+        int capacity = capacity(lengths);
         int stored = Math.max(valueLength, 0);
-        int spare = Math.max(Bytes.getInt(chunk, at + VALUE_LENGTH), 0) + (chunk[at + SPARE] & 0xFF) - stored;
-        if (spare < 0) return false;
-        Bytes.putInt(chunk, at + VALUE_LENGTH, valueLength);
-        chunk[at + SPARE] = (byte) Math.min(spare, 0xFF);
-        System.arraycopy(value, valueOffset, chunk, at + HEADER_BYTES + keyLength(chunk, at), stored);
+        boolean fits = stored <= capacity && capacity - stored <= MAX_SPARE;
+        boolean wasDeleted = valueLength(lengths) == Row.DELETED;
+        boolean isGarbage = !fits || valueLength == Row.DELETED;
+        if (isGarbage != wasDeleted) garbageBytes += (isGarbage ? 1L : -1L) * (KEY + key.length + capacity);
+        if (fits) {
+            Memory.putInt(at + LENGTHS, lengths(valueLength, capacity - stored));
+            Memory.put(at + KEY + key.length, value, valueOffset, stored);
+            return address;
+        }
+        int moved = append(Memory.getLong(at), key, value, valueOffset, valueLength);
+        VarHandle.releaseFence();
+        Memory.putLong(at, (long) moved << STAMP_SHIFT | MOVED | key.length);
+        return moved;
+    }
+
+    /** Copies an entry's value as it was at a mark to a row. Returns false if the key had not been written by then. */
+    boolean readValue(int address, long mark, Row row) {
+        for (long at = place(address);;) {
+            long header = Memory.getLong(at);
+            VarHandle.acquireFence();
+            if ((header & MOVED) != 0) {
+                at = place((int) (header >>> STAMP_SHIFT));
+            } else if (header >>> STAMP_SHIFT >= mark) {
+                return readUndone(header, mark, row);
+            } else {
+                row.copyValueFrom(at + KEY + keyLength(header), valueLength(Memory.getInt(at + LENGTHS)));
+                // The writer changes the header before it changes a value that a mark sees.
+                VarHandle.acquireFence();
+                if (Memory.getLong(at) == header) return true;
+            }
+        }
+    }
+
+    private boolean readUndone(long latest, long mark, Row row) {
+        for (long header = latest; header >>> STAMP_SHIFT >= mark; header = undo.read(header >>> STAMP_SHIFT, row)) {
+            if ((header & FIRST) != 0) return false;
+        }
         return true;
     }
 
-    /** Loads the first hundred bytes of some entries. */
-    void prefetch(int[] addresses, int from, int to) {
-        byte[][] all = chunks;
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            byte[] chunk = all[addresses[i] >>> OFFSET_BITS];
-            int at = offset(addresses[i]);
-            sum += chunk[at] + chunk[Math.min(at + 48, chunk.length - 1)]
-                    + chunk[Math.min(at + 96, chunk.length - 1)];
+    void readKey(int address, Row row) {
+        long at = place(address);
+        row.keyLength = keyLength(Memory.getLong(at));
+        if (row.key.length < row.keyLength) row.key = Bytes.atLeast(row.key, row.keyLength);
+        Memory.get(at + KEY, row.key, row.keyLength);
+    }
+
+    /** The value of an entry that never changes, without a copy. */
+    ByteBuffer valueInPlace(int address) {
+        long at = place(address);
+        return Memory.slice(at + KEY + keyLength(Memory.getLong(at)), valueLength(Memory.getInt(at + LENGTHS)))
+                .asByteBuffer();
+    }
+
+    boolean hasKey(int address, Probe key) {
+        long from = place(address) + KEY;
+        int length = key.length;
+        if (keyLength(Memory.getLong(from - KEY)) != length) return false;
+        if (length <= Long.BYTES) return length == 0 || prefixAt(from, length) == (key.prefix ^ Long.MIN_VALUE);
+        int lastWord = length - Long.BYTES;
+        for (int i = 0;; i = Math.min(i + Long.BYTES, lastWord)) {
+            if (Memory.getLong(from + i) != Bytes.getWord(key.bytes, key.offset + i)) return false;
+            if (i == lastWord) return true;
         }
-        Prefetch.keep(sum);
     }
 
-    int previous(int address) {
-        return Bytes.getInt(chunk(address), offset(address));
+    /** The address of the first row after an address, or {@link #NONE}, among the entries up to a last one. */
+    int rowAfter(int previous, int lastAddress) {
+        for (int address = previous; address < lastAddress;) {
+            address = address == NONE ? FIRST_ADDRESS : after(address);
+            if (Memory.getLong(place(address)) == 0) address = (address | OFFSET_MASK) + 1;
+            long header = Memory.getLong(place(address));
+            if ((header & MOVED) == 0 || header >>> STAMP_SHIFT > lastAddress) return address;
+        }
+        return NONE;
     }
 
-    boolean replaced(int address) {
-        return chunk(address)[offset(address) + REPLACED] != 0;
+    private int after(int address) {
+        long at = place(address);
+        int size = KEY + keyLength(Memory.getLong(at)) + capacity(Memory.getInt(at + LENGTHS));
+        return Math.min(address + size / ALIGNMENT, (address | OFFSET_MASK) + 1);
     }
 
-    boolean hasKey(int address, byte[] key, int keyOffset, int keyLength) {
-        byte[] chunk = chunk(address);
-        int at = offset(address);
-        int from = at + HEADER_BYTES;
-        return Arrays.equals(chunk, from, from + keyLength(chunk, at), key, keyOffset, keyOffset + keyLength);
+    /** Loads about the first hundred bytes of some entries. */
+    void prefetch(int[] addresses, int from, int to, long[] scratch) {
+        int count = 0;
+        for (int i = from; i < to; i++) {
+            long at = place(addresses[i]);
+            scratch[count++] = at;
+            scratch[count++] = at + (room == 0 ? 56 : 88);
+        }
+        Memory.prefetch(scratch, count);
     }
 
-    void point(Row row, int address) {
-        byte[] chunk = chunk(address);
-        int at = offset(address);
-        row.key = chunk;
-        row.keyOffset = at + HEADER_BYTES;
-        row.keyLength = keyLength(chunk, at);
-        row.value = chunk;
-        row.valueOffset = row.keyOffset + row.keyLength;
-        row.valueLength = Bytes.getInt(chunk, at + VALUE_LENGTH);
+    int keyLength(int address) {
+        return keyLength(Memory.getLong(place(address)));
     }
 
-    /** Four bytes of the key, padded with zeros, then three bits for how many bytes are left there, up to five. */
+    /** Four bytes of the key, padded with zeros, as an unsigned number. */
     long digit(int address, int depth) {
-        byte[] chunk = chunk(address);
-        int at = offset(address);
-        int left = keyLength(chunk, at) - depth;
-        long word = Bytes.prefix(chunk, at + HEADER_BYTES + depth, left) ^ Long.MIN_VALUE;
-        return word >>> Integer.SIZE << 3 | Math.min(left, Integer.BYTES + 1);
+        long at = place(address);
+        int left = keyLength(Memory.getLong(at)) - depth;
+        return left <= 0 ? 0 : prefixAt(at + KEY + depth, Math.min(left, Long.BYTES)) >>> Integer.SIZE;
+    }
+
+    /** One to eight bytes, padded with zeros, as a big-endian number. */
+    private static long prefixAt(long at, int length) {
+        return Long.reverseBytes(Memory.getLong(at)) & (-1L << (Long.SIZE - Byte.SIZE * length));
     }
 
     void recycle() {
-        byte[][] taken = chunks;
-        chunks = new byte[0][];
-        for (int i = 1; i <= lastChunk; i++)
-            pool.give(taken[i]);
+        chunks.recycle();
     }
 
-    private byte[] chunk(int address) {
-        return chunks[address >>> OFFSET_BITS];
+    private long place(int address) {
+        return chunks.address(address >>> OFFSET_BITS) + (long) (address & OFFSET_MASK) * ALIGNMENT;
     }
 
-    private static int offset(int address) {
-        return (address & ((1 << OFFSET_BITS) - 1)) * ALIGNMENT;
+    private static int keyLength(long header) {
+        return (int) header & MAX_KEY_BYTES;
     }
 
-    private static int keyLength(byte[] chunk, int at) {
-        return (chunk[at + KEY_LENGTH] & 0xFF) | (chunk[at + KEY_LENGTH + 1] & 0xFF) << Byte.SIZE;
+    private static int lengths(int valueLength, int spare) {
+        return (valueLength + 1) << SPARE_BITS | spare;
+    }
+
+    private static int valueLength(int lengths) {
+        return (lengths >>> SPARE_BITS) - 1;
+    }
+
+    private static int capacity(int lengths) {
+        return Math.max(valueLength(lengths), 0) + (lengths & MAX_SPARE);
     }
 }

@@ -3,54 +3,59 @@ package org.payledger.storage.lsm;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Writes out a tree's oldest frozen memtable. */
+/** Writes out a tree's oldest frozen changes. */
 final class Flush implements Job {
+    /** What becomes of the tree's other layers. */
+    enum Kind {
+        PLAIN,
+        /** The memtable stays, for reads. */
+        CACHED,
+        /** The rows are all of the table, so the older runs go. */
+        WHOLE
+    }
+
     private final Tree tree;
-    private final Memtable memtable;
+    private final Changes rows;
+    private final Cursor cursor;
+    private final Kind kind;
     private final long newestMicros;
-    private final LsmStorage storage;
-    private final Runnable whenFlushed;
-    private final Cursor rows;
+    private final Runnable whenEnded;
     private @Nullable RunDraft draft;
     private boolean oldest;
 
-    Flush(Tree tree, Memtable memtable, long newestMicros, LsmStorage storage, Runnable whenFlushed) {
+    Flush(Tree tree, Changes rows, long mark, Kind kind, long newestMicros, Runnable whenEnded) {
         this.tree = tree;
-        this.memtable = memtable;
+        this.rows = rows.retain();
+        this.kind = kind;
         this.newestMicros = newestMicros;
-        this.storage = storage;
-        this.whenFlushed = whenFlushed;
-        rows = new MemtableCursor(memtable, memtable.mark(), Bytes.NONE, true);
+        this.whenEnded = whenEnded;
+        cursor = new MemtableCursor(rows, mark, Bytes.NONE, true);
     }
 
     @Override
     public long step() throws IOException {
         if (draft == null) {
-            oldest = tree.peek().runs.length == 0;
-            draft = new RunDraft(tree.directory, tree.shape, memtable.keys(), false, segment());
+            oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
+            draft = new RunDraft(tree.directory, tree.shape, rows.count(), false, segment());
         }
-        if (draft.copy(rows, tree.shape.rowsPerStep(), oldest)) return 0;
+        if (draft.copy(cursor, tree.shape.rowsPerStep(), oldest)) return 0;
         Run run = draft.finish(newestMicros);
-        // Only jobs of this lane drop a cache, so the old one stays alive meanwhile.
-        Memtable cache = tree.shape.cachesFlushed()
-                ? RowCache.after(memtable, tree.shape, tree.peek(), storage.chunks, storage.maxCacheBytes(tree.shape))
-                : null;
-        tree.flushed(run, cache);
+        tree.flushed(run, kind);
         if (run != null) run.release();
-        if (cache != null) cache.release();
-        whenFlushed.run();
         return Workers.DONE;
     }
 
     /** A memtable of the journal never reaches across the end of a segment. */
     private @Nullable Segment segment() {
-        return tree.shape.use() == Shape.Use.LOG && memtable.keys() == Segment.PAGES
-                ? new Segment(Segment.pageOf(memtable.mark().prefixes()[0]), Segment.PAGES)
+        return tree.shape.use() == Shape.Use.LOG && rows.count() == Segment.PAGES
+                ? new Segment(Segment.pageOf(rows.memtable().lowestPrefix()), Segment.PAGES)
                 : null;
     }
 
     @Override
     public void end(@Nullable RuntimeException failure) {
         if (draft != null) draft.close();
+        rows.release();
+        whenEnded.run();
     }
 }

@@ -1,77 +1,114 @@
 package org.payledger.storage.lsm;
 
-import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.storage.StoreUsage;
+import org.payledger.storage.StoreView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A store's trees and active memtables, from an opening or a restore until the next. The shard's thread owns it. */
 final class Forest {
     private static final Logger LOG = LoggerFactory.getLogger(Forest.class);
-    private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
     private static final long EXPIRY_INTERVAL_MICROS = 60_000_000;
+    /** How many times the active memtables' limit the {@link Backlog} may hold. */
+    private static final int BACKLOG_SHARES = 3;
+    /** A resident table that is smaller than this is never worth giving up. */
+    private static final long SMALL_TABLE_BYTES = 1 << 18;
 
     final LsmView reader;
     private final Path home;
     private final LsmStorage storage;
     private final Workers workers;
     private final Upkeep upkeep;
+    private final Backlog backlog;
+    private final UndoLog undo;
     private final BlockCache blocks;
-    private final AtomicReference<@Nullable Runnable> awaitingRoom = new AtomicReference<>();
+    private final Prefetch space = new Prefetch();
     private final Tree[] trees = new Tree[Shape.ALL.size()];
     private final Memtable[] active = new Memtable[trees.length];
-    private final AtomicLong frozenBytes = new AtomicLong();
+    private final Probe[] written = new Probe[trees.length];
     private long activeBytes;
     private long maxActiveBytes;
+    private long residentBytes;
     private long nowMicros;
     private long nextExpiryMicros = Long.MIN_VALUE;
     /** Set from when an entry's reads may have been checked or fetched until it begins, so that they stay in memory. */
     private boolean layersHeld;
+    private boolean closed;
     private byte[] page = Bytes.NONE;
 
+    /** It blocks while it loads the resident tables. */
     Forest(LsmStorage storage, Workers workers, Path home, StoreDirectory directory, Manifest manifest,
             List<Run> runs) {
         this.storage = storage;
         this.home = home;
         this.workers = workers;
-        upkeep = new Upkeep(workers, this::wake);
-        blocks = new BlockCache(() -> Math.max(MIN_BLOCK_CACHE_BYTES, storage.maxActiveBytes() / 2));
+        backlog = new Backlog(workers);
+        upkeep = new Upkeep(workers, backlog::wake);
+        undo = new UndoLog(storage.chunks);
+        blocks = new BlockCache(storage::maxBlockCacheBytes);
         maxActiveBytes = storage.maxActiveBytes();
         TreeReader[] readers = new TreeReader[trees.length];
-        for (int i = 0; i < trees.length; i++) {
-            Shape shape = Shape.ALL.get(i);
-            List<Run> own = runs.stream().filter(run -> run.info.tree().equals(shape.name())).toList();
-            trees[i] = new Tree(shape, own, directory, workers, upkeep);
-            active[i] = new Memtable(storage.chunks, 0);
-            readers[i] = TreeReader.following(active[i], trees[i], blocks::find);
+        List<Runnable> undone = new ArrayList<>();
+        try {
+            for (int i = 0; i < trees.length; i++) {
+                Shape shape = Shape.ALL.get(i);
+                List<Run> own = runs.stream().filter(run -> run.info.tree().equals(shape.name())).toList();
+                Tree tree = new Tree(shape, Probe.Placing.of(shape, storage.secret), own, directory, workers, upkeep);
+                undone.add(tree::close);
+                Memtable whole = Residents.load(tree, storage, () -> newMemtable(true, Residents.rowsOf(tree)));
+                trees[i] = tree;
+                active[i] = whole != null ? whole : newMemtable(false, 0);
+                written[i] = new Probe(tree.placing);
+                readers[i] = TreeReader.following(active[i], tree, blocks::find, space);
+                undone.add(readers[i]::close);
+                undone.add(active[i]::release);
+            }
+            undone.clear();
+        } finally {
+            undone.forEach(Runnable::run);
         }
         reader = new LsmView(home, readers, new JournalTail(manifest.journalTail()), manifest.lastPosition());
-        for (Tree tree : trees) {
-            long maxBytes = storage.maxCacheBytes(tree.shape);
-            if (Preload.isWorthwhile(tree, maxBytes)) upkeep.ordered.add(new Preload(tree, storage.chunks, maxBytes));
-        }
+        countResidents();
+    }
+
+    private Memtable newMemtable(boolean resident, long expectedKeys) {
+        return new Memtable(storage, undo, resident, expectedKeys, unused -> workers.once(() -> {
+            long bytes = unused.frozenBytes;
+            unused.recycle();
+            backlog.freed(bytes);
+        }));
     }
 
     void put(int tree, byte[] key, int keyLength, byte[] value, int valueOffset, int valueLength) {
         reader.requireOpen();
         Memtable memtable = active[tree];
-        long before = memtable.bytes();
-        memtable.put(key, keyLength, value, valueOffset, valueLength);
-        long after = memtable.bytes();
-        activeBytes += after - before;
-        if (memtable.crowded() || after > trees[tree].shape.maxMemtableBytes()) {
-            freeze(tree);
+        long before = memtable.entries.bytes();
+        memtable.put(written[tree].set(key, 0, keyLength), value, valueOffset, valueLength);
+        // A memtable is weighed only once for each few kilobytes that it grows by.
+        if (!memtable.resident && (before ^ memtable.entries.bytes()) >>> 12 != 0) keepWithinBudget(tree);
+    }
+
+    private void keepWithinBudget(int grown) {
+        int largest = grown;
+        activeBytes = 0;
+        for (int tree = 0; tree < trees.length; tree++) {
+            if (active[tree].resident) continue;
+            activeBytes += active[tree].bytes();
+            if (active[tree].bytes() > active[largest].bytes()) largest = tree;
+        }
+        Memtable memtable = active[grown];
+        if (memtable.keys() >= Residents.MAX_CHANGED_KEYS || memtable.entries.crowded()
+                || memtable.bytes() > trees[grown].shape.maxMemtableBytes()) {
+            freeze(grown);
         } else if (activeBytes > maxActiveBytes) {
-            freeze(largest());
+            freeze(largest);
         }
     }
 
@@ -92,9 +129,14 @@ final class Forest {
         reader.requireOpen();
         upkeep.throwIfFailed();
         nowMicros = Math.max(nowMicros, micros);
-        maxActiveBytes = storage.maxActiveBytes();
         catchUp();
         layersHeld = false;
+        for (TreeReader tree : reader.trees)
+            tree.rewind();
+        undo.trim();
+        tendResidents();
+        storage.chunks.restock(workers);
+        maxActiveBytes = storage.maxActiveBytes();
         if (micros >= nextExpiryMicros) {
             Retention retention = new Retention(micros, expiredBeforeMicros, lifeMicros);
             nextExpiryMicros = micros + Math.min(EXPIRY_INTERVAL_MICROS, retention.bucketMicros());
@@ -112,56 +154,114 @@ final class Forest {
         layersHeld = true;
         for (int tree = 0; tree < trees.length; tree++) {
             if (reader.trees[tree].isBehind(trees[tree]))
-                reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find));
+                reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find, space));
         }
     }
 
-    private int largest() {
-        int largest = 0;
-        for (int tree = 1; tree < trees.length; tree++) {
-            if (active[tree].bytes() > active[largest].bytes()) largest = tree;
+    private void tendResidents() {
+        countResidents();
+        for (int tree = 0; tree < trees.length; tree++) {
+            Memtable table = active[tree];
+            if (!table.resident) continue;
+            if (Residents.isMostlyGarbage(table)) {
+                Memtable copy = Residents.compact(table, written[tree], () -> newMemtable(true, 0));
+                replace(tree, copy != null ? copy : newMemtable(false, 0));
+            } else if (table.entries.crowded() || (storage.spareResidentBytes() < 0
+                    && table.bytes() > Math.max(SMALL_TABLE_BYTES, storage.largeResidentBytes()))) {
+                LOG.warn("{} in {} no longer fits in memory, and is read from disk until the next start",
+                        trees[tree].shape.name(), home);
+                replace(tree, newMemtable(false, 0));
+                countResidents();
+            } else if (table.changed().size() >= Residents.MAX_CHANGED_KEYS) {
+                freeze(tree);
+            }
         }
-        return largest;
     }
 
+    private void countResidents() {
+        long bytes = 0;
+        for (Memtable memtable : active)
+            bytes += memtable.resident && !closed ? memtable.bytes() : 0;
+        if (bytes != residentBytes) storage.addResidentBytes(bytes - residentBytes);
+        residentBytes = bytes;
+    }
+
+    /** Has everything that was written to a tree so far flushed. */
     private void freeze(int tree) {
+        Memtable table = active[tree];
+        if (!table.resident) {
+            activeBytes = Math.max(0, activeBytes - table.bytes());
+            replace(tree, newMemtable(false, table.keys()));
+            return;
+        }
+        long mark = undo.openMark();
+        Changes changes = Changes.of(table, table.takeChanges(mark));
+        KeyList all = table.all();
+        // Writing all of it, in the order that is already known, saves sorting these rows and merging them later.
+        boolean whole = all != null && changes.count() >= all.size() / 3;
+        trees[tree].freeze(changes);
+        reader.replace(tree, reader.trees[tree].followingOn(changes, table));
+        upkeep.ordered.add(new Flush(trees[tree], all != null && whole ? Changes.of(table, all) : changes, mark,
+                whole ? Flush.Kind.WHOLE : Flush.Kind.PLAIN, nowMicros, () -> {
+                    undo.closeMark(mark);
+                    backlog.wake();
+                }));
+        changes.keys().release();
+    }
+
+    /** Has a tree's active memtable flushed for the last time. */
+    private void replace(int tree, Memtable next) {
         Memtable full = active[tree];
+        Changes changes = Changes.of(full, full.changed());
         long bytes = full.bytes();
-        trees[tree].freeze(full);
-        active[tree] = new Memtable(storage.chunks, full.keys());
-        reader.replace(tree, reader.trees[tree].followingOn(active[tree]));
+        full.frozenBytes = bytes;
+        backlog.frozen(bytes);
+        boolean cached = !full.resident && bytes <= storage.maxCacheBytes(trees[tree].shape);
+        trees[tree].freeze(changes);
+        active[tree] = next;
+        reader.replace(tree, reader.trees[tree].followingOn(changes, next));
+        upkeep.ordered.add(new Flush(trees[tree], changes, UndoLog.LATEST,
+                cached ? Flush.Kind.CACHED : Flush.Kind.PLAIN, nowMicros, () -> backlog.flushed(bytes)));
         full.release();
-        activeBytes -= bytes;
-        frozenBytes.addAndGet(bytes);
-        upkeep.ordered.add(new Flush(trees[tree], full, nowMicros, storage, () -> {
-            frozenBytes.addAndGet(-bytes);
-            wake();
-        }));
     }
 
     boolean hasRoom(Runnable wake) {
         reader.requireOpen();
         upkeep.throwIfFailed();
-        if (frozenBytes.get() <= 2 * maxActiveBytes) {
-            catchUp();
-            return true;
-        }
-        awaitingRoom.set(wake);
+        catchUp();
+        if (backlog.frozenBytes() + undo.bytes() <= BACKLOG_SHARES * maxActiveBytes || !isOverBudget()) return true;
+        backlog.await(wake);
+        // The reader's own layers may be what keeps memtables alive.
+        layersHeld = false;
+        catchUp();
+        layersHeld = false;
         // The last flush may have ended, or failed, before it could see the request.
-        if (frozenBytes.get() <= 2 * maxActiveBytes) wake();
+        if (isOverBudget()) backlog.relieve(heldBytes());
+        else
+            backlog.wake();
         upkeep.throwIfFailed();
         return false;
     }
 
-    private void wake() {
-        Runnable waiting = awaitingRoom.getAndSet(null);
-        if (waiting != null) workers.onOwner(waiting);
+    private boolean isOverBudget() {
+        undo.trim();
+        return heldBytes() > BACKLOG_SHARES * maxActiveBytes;
+    }
+
+    /** What waiting can free: so not the caches, nor the chunk that the undo log is filling. */
+    private long heldBytes() {
+        long bytes = backlog.frozenBytes() + undo.sealedBytes();
+        for (Tree tree : trees) {
+            Memtable cache = tree.peek().cache;
+            if (cache != null) bytes -= cache.frozenBytes;
+        }
+        return bytes;
     }
 
     void fetch(Consumer<StoreReader> reads, Runnable wake) {
         reader.requireOpen();
         catchUp();
-        LsmView view = view(blocks.filling);
+        StoreView view = view(blocks.filling);
         workers.urgently(() -> {
             try (view) {
                 reads.accept(view);
@@ -180,63 +280,39 @@ final class Forest {
         return false;
     }
 
-    /** Uses a manifest while its runs are sure to exist. */
-    interface ManifestUser {
-        void accept(Manifest manifest) throws IOException;
-    }
-
     /** Flushes everything written so far, and then hands over its manifest in the background. */
-    CompletableFuture<Void> capture(long logIndex, ManifestUser user) {
+    CompletableFuture<Void> capture(long logIndex, Capture.ManifestUser user) {
         reader.requireOpen();
         for (int tree = 0; tree < trees.length; tree++) {
-            if (active[tree].keys() > 0) freeze(tree);
+            if (active[tree].changed().size() > 0) freeze(tree);
         }
-        long lastPosition = reader.lastPosition;
-        List<byte[]> tail = reader.journalTail.records();
-        var done = new CompletableFuture<Void>();
-        upkeep.ordered.add(new Job() {
-            @Override
-            public long step() throws IOException {
-                List<Layers> held = Arrays.stream(trees).map(Tree::acquire).toList();
-                try {
-                    user.accept(new Manifest(logIndex, lastPosition, tail,
-                            held.stream().flatMap(layers -> layers.infos().stream()).toList()));
-                } finally {
-                    held.forEach(Layers::release);
-                }
-                return Workers.DONE;
-            }
-
-            @Override
-            public boolean isFatal(RuntimeException failure) {
-                return false;
-            }
-
-            @Override
-            public void end(@Nullable RuntimeException failure) {
-                workers.onOwner(() -> {
-                    if (failure == null) done.complete(null);
-                    else
-                        done.completeExceptionally(failure);
-                });
-            }
-        });
-        return done;
+        Capture capture = new Capture(List.of(trees), workers, user,
+                new Manifest(logIndex, reader.lastPosition, reader.journalTail.records(), List.of()));
+        upkeep.ordered.add(capture);
+        return capture.done;
     }
 
-    LsmView view(BlockCache.Access cache) {
+    StoreView view(BlockCache.Access cache) {
         reader.requireOpen();
+        long mark = undo.openMark();
         TreeReader[] readers = new TreeReader[trees.length];
-        Prefetch space = new Prefetch();
-        Arrays.setAll(readers, tree -> reader.trees[tree].pin(cache, space));
-        return new LsmView(home, readers, new JournalTail(reader.journalTail.records()), reader.lastPosition);
+        Prefetch own = new Prefetch();
+        Arrays.setAll(readers, tree -> reader.trees[tree].pin(mark, cache, own));
+        PinnedView view = new PinnedView(new LsmView(home, readers, reader.journalTail.copy(), reader.lastPosition),
+                released -> {
+                    undo.closeMark(mark);
+                    backlog.released(released);
+                });
+        backlog.opened(view);
+        return view;
     }
 
-    /** Any thread may ask; the size of the active memtables may then be a little stale. */
+    /** Any thread may ask; the sizes of the active memtables may then be a little stale. */
     StoreUsage usage() {
         List<RunInfo> runs = Arrays.stream(trees).flatMap(tree -> tree.peek().infos().stream()).toList();
         return new StoreUsage(runs.stream().mapToLong(RunInfo::fileBytes).sum(),
-                runs.stream().mapToLong(RunInfo::summaryBytes).sum(), activeBytes + frozenBytes.get());
+                runs.stream().mapToLong(RunInfo::summaryBytes).sum(), residentBytes,
+                activeBytes + backlog.frozenBytes() + undo.bytes());
     }
 
     /** Abandons all background work. */
@@ -250,11 +326,15 @@ final class Forest {
     }
 
     void close() {
+        if (closed) return;
+        closed = true;
         stop();
+        countResidents();
         reader.close();
         for (Tree tree : trees)
             tree.close();
         for (Memtable memtable : active)
             memtable.release();
+        undo.trim();
     }
 }

@@ -1,5 +1,7 @@
 package org.payledger.storage.lsm;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.payledger.ledger.store.Slice;
 
 /**
@@ -29,7 +31,8 @@ final class JournalPage {
 
     /** Reads one page's records. Reading them in order costs no search. */
     static final class Reader {
-        private final Row page = new Row();
+        private ByteBuffer page = ByteBuffer.wrap(Bytes.NONE);
+        private byte[] copy = Bytes.NONE;
         private long number = -1;
         private int nextIndex;
         private int nextLength;
@@ -39,10 +42,9 @@ final class JournalPage {
             return number == numberOf(position);
         }
 
-        /** The row's bytes must stay valid until the next page is opened, or this one is closed. */
-        void open(long position, Row row) {
-            page.value = row.value;
-            page.valueOffset = row.valueOffset;
+        /** The bytes must stay valid until the next page is opened, or this one is closed. */
+        void open(long position, ByteBuffer bytes) {
+            page = bytes.order(ByteOrder.LITTLE_ENDIAN);
             number = numberOf(position);
             rewind();
         }
@@ -59,20 +61,25 @@ final class JournalPage {
             int length = 0;
             for (int i = nextIndex; i <= index; i++) {
                 start += length;
-                length = page.value[at] & 0x7F;
-                for (int shift = 7; page.value[at++] < 0; shift += 7)
-                    length |= (page.value[at] & 0x7F) << shift;
+                byte next = page.get(at++);
+                length = next & 0x7F;
+                for (int shift = 7; next < 0; shift += 7) {
+                    next = page.get(at++);
+                    length |= (next & 0x7F) << shift;
+                }
             }
             nextIndex = index + 1;
             nextLength = at;
             nextRecord = start + length;
-            record.set(page.value, start, length);
+            if (copy.length < length) copy = Bytes.atLeast(copy, length);
+            page.get(start, copy, 0, length);
+            record.set(copy, 0, length);
         }
 
         private void rewind() {
             nextIndex = 0;
-            nextLength = page.valueOffset + HEADER_BYTES;
-            nextRecord = page.valueOffset + Bytes.getInt(page.value, page.valueOffset);
+            nextLength = HEADER_BYTES;
+            nextRecord = page.getInt(0);
         }
     }
 }

@@ -16,6 +16,14 @@ final class JournalTail {
             add(record, 0, record.length);
     }
 
+    JournalTail copy() {
+        JournalTail copy = new JournalTail(List.of());
+        System.arraycopy(starts, 0, copy.starts, 0, count + 1);
+        copy.bytes = Arrays.copyOf(bytes, starts[count]);
+        copy.count = count;
+        return copy;
+    }
+
     boolean isFull() {
         return count == JournalPage.RECORDS;
     }

@@ -7,19 +7,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything in a tree but its active memtable, at one moment, newest first. Keeps all of it alive. Immutable. */
 final class Layers extends Counted {
-    final List<Memtable> frozen;
-    /** Repeats some of the runs' newest rows, for reads. */
+    /** What waits to be flushed. */
+    final List<Changes> frozen;
+    /** The memtable that was flushed last, if it is kept for reads. */
     final @Nullable Memtable cache;
+    /** Those of the frozen changes, and the cache. */
+    final Memtable[] memtables;
     final Run[] runs;
     /** For each run, the highest key prefix in it or in any older run. */
     final long[] ceilings;
     private final Executor cleaner;
 
-    Layers(List<Memtable> frozen, @Nullable Memtable cache, List<Run> runs, Executor cleaner) {
+    Layers(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs, Executor cleaner) {
         this.frozen = List.copyOf(frozen);
         this.cache = cache;
         this.runs = runs.toArray(Run[]::new);
         this.cleaner = cleaner;
+        memtables = Stream.concat(frozen.stream().map(Changes::memtable), Stream.ofNullable(cache))
+                .toArray(Memtable[]::new);
         ceilings = new long[runs.size()];
         long ceiling = Long.MIN_VALUE;
         for (int i = ceilings.length - 1; i >= 0; i--) {
@@ -29,14 +34,9 @@ final class Layers extends Counted {
         parts().forEach(Counted::retain);
     }
 
-    /** The same, under one more frozen memtable. */
-    Layers under(Memtable newest) {
+    /** The same, under more changes. */
+    Layers under(Changes newest) {
         return new Layers(Stream.concat(Stream.of(newest), frozen.stream()).toList(), cache, List.of(runs), cleaner);
-    }
-
-    /** Whether a key that is in no memtable, and not in the cache, is in no run either. */
-    boolean allInMemory() {
-        return runs.length == 0 || (cache != null && cache.wholeTable);
     }
 
     List<RunInfo> infos() {
@@ -44,7 +44,7 @@ final class Layers extends Counted {
     }
 
     private Stream<Counted> parts() {
-        return Stream.concat(Stream.concat(frozen.stream(), Stream.ofNullable(cache)), Stream.of(runs));
+        return Stream.concat(Stream.concat(frozen.stream().map(Changes::keys), Stream.of(memtables)), Stream.of(runs));
     }
 
     /** The last user may be the shard's thread, which must not wait for files to be deleted. */

@@ -1,16 +1,16 @@
 package org.payledger.storage.lsm;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.payledger.ledger.store.Table;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
+import org.payledger.storage.MemoryLimits;
 import org.payledger.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,30 +19,36 @@ import org.slf4j.LoggerFactory;
 public final class LsmStorage implements Storage {
     private static final Logger LOG = LoggerFactory.getLogger(LsmStorage.class);
 
-    final ChunkPool chunks;
-    final AtomicInteger openStores = new AtomicInteger();
+    /** However much else there is, the buffers keep one part in so many of their budget. */
+    private static final int LEAST_BUFFER_SHARE = 8;
+    private static final int RESIDENT_BYTES_PER_BUFFER_BYTE = 4;
+    private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
 
-    private final long memoryBytes;
-    private final long maxIndexBytes;
+    final ChunkPool chunks;
+    final KeySort.Pool sorters = new KeySort.Pool();
+    final AtomicInteger openStores = new AtomicInteger();
+    /** See {@link Probe.Placing}. */
+    final long secret;
+
+    private final long bufferBytes;
+    /** For filters, indexes and resident tables. The buffers may use what those leave. */
+    private final long maxLastingBytes;
     private final RandomGenerator random;
+    private final AtomicLong residentBytes = new AtomicLong();
     private volatile long indexBytes;
 
-    public LsmStorage(long memoryBytes, RandomGenerator random) {
-        this(memoryBytes, spareMemoryBytes(), random);
+    public LsmStorage(long bufferBytes, RandomGenerator random) {
+        this(bufferBytes, Math.max(MemoryLimits.storeBytes() - bufferBytes / LEAST_BUFFER_SHARE,
+                MemoryLimits.storeBytes() / 2), random);
     }
 
-    LsmStorage(long memoryBytes, long maxIndexBytes, RandomGenerator random) {
-        if (memoryBytes <= 0) throw new IllegalArgumentException("a memory budget of " + memoryBytes + " bytes");
-        this.memoryBytes = memoryBytes;
-        this.maxIndexBytes = maxIndexBytes;
+    LsmStorage(long bufferBytes, long maxLastingBytes, RandomGenerator random) {
+        if (bufferBytes <= 0) throw new IllegalArgumentException("a memory budget of " + bufferBytes + " bytes");
+        this.bufferBytes = bufferBytes;
+        this.maxLastingBytes = maxLastingBytes;
         this.random = random;
-        chunks = new ChunkPool(memoryBytes / 4, random.nextLong() | 1);
-    }
-
-    /** Two thirds of what the heap leaves of the machine or container. The rest is for the JVM and the page cache. */
-    private static long spareMemoryBytes() {
-        long total = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.max(total / 8, (total - Runtime.getRuntime().maxMemory()) / 3 * 2);
+        chunks = new ChunkPool(bufferBytes / LEAST_BUFFER_SHARE);
+        secret = random.nextLong() | 1;
     }
 
     /** Counts the filters and indexes of runs as they are opened and closed. */
@@ -51,25 +57,48 @@ public final class LsmStorage implements Storage {
         indexBytes += change;
         if (indexesAreFull() && !before) {
             LOG.error("Filters and indexes have filled their {} MB, so the shards that this node leads refuse new "
-                    + "requests. Add nodes or memory.", maxIndexBytes >> 20);
+                    + "requests. Add nodes or memory.", maxLastingBytes >> 20);
         }
     }
 
     boolean indexesAreFull() {
-        return indexBytes > maxIndexBytes;
+        return indexBytes > maxLastingBytes;
     }
 
     synchronized UUID newName() {
         return new UUID(random.nextLong(), random.nextLong());
     }
 
-    /** A quarter of a store's share. Frozen memtables may take two more, and those kept as caches the last. */
+    void addResidentBytes(long change) {
+        residentBytes.addAndGet(change);
+    }
+
+    /** Negative if resident tables must give way. */
+    long spareResidentBytes() {
+        return Math.min(RESIDENT_BYTES_PER_BUFFER_BYTE * bufferBytes, maxLastingBytes - indexBytes)
+                - residentBytes.get();
+    }
+
+    /** Some resident table is at least this large. */
+    long largeResidentBytes() {
+        return residentBytes.get() / Table.values().length / Math.max(1, openStores.get());
+    }
+
+    /** A fifth of a store's share. Its {@link Backlog} may take three more, and its caches the last. */
     long maxActiveBytes() {
-        return memoryBytes / 4 / Math.max(1, openStores.get());
+        long spare = Math.max(0, maxLastingBytes - indexBytes - residentBytes.get());
+        return Math.min(bufferBytes, bufferBytes / LEAST_BUFFER_SHARE + spare) / 5 / Math.max(1, openStores.get());
     }
 
     long maxCacheBytes(Shape shape) {
-        return maxActiveBytes() / (shape.name().equals(Table.ACCOUNTS.name()) || shape.use() == Shape.Use.LOG ? 1 : 4);
+        if (!shape.cachesFlushed()) return 0;
+        return maxActiveBytes() / (shape.name().equals(Table.ACCOUNTS.name()) || shape.use() == Shape.Use.LOG ? 1 : 8);
+    }
+
+    /** This cache is on the heap. */
+    long maxBlockCacheBytes() {
+        return Math.max(MIN_BLOCK_CACHE_BYTES,
+                Math.min(bufferBytes, Runtime.getRuntime().maxMemory() / 2) / 8 / Math.max(1, openStores.get()));
     }
 
     @Override

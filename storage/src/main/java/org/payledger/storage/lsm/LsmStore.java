@@ -33,10 +33,13 @@ final class LsmStore implements DurableStore {
         directory = new StoreDirectory(home, storage);
         Manifest manifest = directory.recover();
         List<Run> runs = directory.openAll(manifest, home);
+        try {
+            forest = new Forest(storage, workers, home, directory, manifest, runs);
+        } finally {
+            runs.forEach(Run::release);
+        }
         storage.openStores.incrementAndGet();
-        forest = new Forest(storage, workers, home, directory, manifest, runs);
         checkpointIndex = manifest.logIndex();
-        runs.forEach(Run::release);
     }
 
     @Override
@@ -62,6 +65,11 @@ final class LsmStore implements DurableStore {
     @Override
     public boolean prefetchRecord(long position) {
         return forest.reader.prefetchRecord(position);
+    }
+
+    @Override
+    public void read(long position, Slice record) {
+        forest.reader.read(position, record);
     }
 
     @Override
@@ -132,10 +140,10 @@ final class LsmStore implements DurableStore {
             try {
                 forest.stop();
                 directory.commit(manifest);
-                Forest old = forest;
-                forest = new Forest(storage, workers, home, directory, manifest, runs);
                 checkpointIndex = manifest.logIndex();
-                old.close();
+                // The old resident tables make room for the new.
+                forest.close();
+                forest = new Forest(storage, workers, home, directory, manifest, runs);
             } finally {
                 runs.forEach(Run::release);
             }

@@ -1,16 +1,18 @@
 package org.payledger.storage.lsm;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 import org.payledger.storage.DamagedStore;
-import org.payledger.storage.StoreView;
 
 /** Reads all of a store's trees. The store reads through one too, whose fields it keeps up to date. */
-final class LsmView implements StoreView {
+final class LsmView implements StoreReader {
     final TreeReader[] trees;
     final JournalTail journalTail;
     long lastPosition;
@@ -60,6 +62,15 @@ final class LsmView implements StoreView {
     }
 
     @Override
+    public void forEachValue(Table table, Consumer<Slice> visitor) {
+        requireOpen();
+        trees[table.ordinal()].forEachValue(row -> {
+            found.set(row.value, row.valueOffset, row.valueLength);
+            visitor.accept(found);
+        });
+    }
+
+    @Override
     public long lastPosition() {
         return lastPosition;
     }
@@ -68,7 +79,7 @@ final class LsmView implements StoreView {
     public boolean prefetchRecord(long position) {
         requireOpen();
         return position < 1 || position > lastPosition - lastPosition % JournalPage.RECORDS
-                || trees[Shape.JOURNAL].holdsInMemory(JournalPage.key(position));
+                || trees[Shape.JOURNAL].findInMemory(JournalPage.key(position)) != null;
     }
 
     @Override
@@ -90,11 +101,18 @@ final class LsmView implements StoreView {
         }
         if (!page.holds(position)) {
             page.close();
-            Row row = trees[Shape.JOURNAL].find(JournalPage.key(position), Long.BYTES);
-            if (row == null) throw new DamagedStore(home, "journal position " + position + " is missing");
-            page.open(position, row);
+            page.open(position, pageOf(position));
         }
         page.record(position, record);
+    }
+
+    private ByteBuffer pageOf(long position) {
+        byte[] key = JournalPage.key(position);
+        ByteBuffer inMemory = trees[Shape.JOURNAL].findInMemory(key);
+        if (inMemory != null) return inMemory;
+        Row row = trees[Shape.JOURNAL].find(key, key.length);
+        if (row == null) throw new DamagedStore(home, "journal position " + position + " is missing");
+        return ByteBuffer.wrap(row.value, row.valueOffset, row.valueLength).slice();
     }
 
     /** Puts a later reader of a tree in place of the present one. */
@@ -104,8 +122,7 @@ final class LsmView implements StoreView {
         trees[tree] = next;
     }
 
-    @Override
-    public void close() {
+    void close() {
         if (closed) return;
         closed = true;
         for (TreeReader tree : trees)

@@ -4,35 +4,35 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A memtable's rows as they were at a mark. Sorting them all would hold up the shard's thread for milliseconds, and most
- * scans stop early. So it sorts a <b>window</b> of keys after the start, and a wider one each time that runs out.
+ * The rows of a list of keys, as they were at a mark. Sorting them all would hold up the shard's thread for milliseconds,
+ * and most scans stop early. So it sorts a <b>window</b> of keys after the start, and a wider one each time that runs out.
  */
 final class MemtableCursor implements Cursor {
     private static final int FIRST_WINDOW_KEYS = 64;
     private static final int WIDENING = 4;
 
-    private final Memtable memtable;
     private final Entries entries;
-    private final KeyOrder order;
-    private final Memtable.Mark mark;
+    private final KeyList keys;
+    private final int count;
+    private final long mark;
     private final byte[] from;
     private final Row row = new Row();
-    private final long[] hashes = new long[Prefetch.ROWS];
-    private final int[] addresses = new int[Prefetch.ROWS];
+    private final long[] places = new long[2 * Prefetch.ROWS];
     private int[] window = {};
     private int index;
+    private int loaded;
     private int wantedKeys;
     private boolean whole;
     private int lastAddress = Entries.NONE;
 
     /** @param toTheEnd whether every row will be read, so that windows would be wasted work */
-    MemtableCursor(Memtable memtable, Memtable.Mark mark, byte[] from, boolean toTheEnd) {
-        this.memtable = memtable;
+    MemtableCursor(Changes rows, long mark, byte[] from, boolean toTheEnd) {
         this.mark = mark;
         this.from = from;
-        entries = memtable.entries;
-        order = memtable.order;
-        wantedKeys = toTheEnd || order.unsorted(mark.keys()) <= FIRST_WINDOW_KEYS ? mark.keys() : FIRST_WINDOW_KEYS;
+        entries = rows.memtable().entries;
+        keys = rows.keys();
+        count = rows.count();
+        wantedKeys = toTheEnd || keys.unsorted(count) <= FIRST_WINDOW_KEYS ? count : FIRST_WINDOW_KEYS;
     }
 
     @Override
@@ -42,53 +42,53 @@ final class MemtableCursor implements Cursor {
                 if (whole) return null;
                 widen();
             }
-            if (index % Prefetch.ROWS == 0) prefetch();
-            int address = window[index++];
-            if (address >= mark.end()) continue;
-            lastAddress = address;
-            memtable.point(row, address, mark.end());
+            if (index >= loaded) prefetch();
+            lastAddress = window[index++];
+            if (!entries.readValue(lastAddress, mark, row)) continue;
+            entries.readKey(lastAddress, row);
             return row;
         }
     }
 
     private void prefetch() {
-        int to = Math.min(index + Prefetch.ROWS, window.length);
-        memtable.prefetch(window, index, to, hashes, addresses);
+        loaded = Math.min(index + Prefetch.ROWS, window.length);
+        entries.prefetch(window, index, loaded, places);
     }
 
     private void widen() {
-        int[] some = wantedKeys < mark.keys() / WIDENING ? select() : null;
+        int[] some = wantedKeys < count / WIDENING ? select() : null;
         whole |= some == null;
-        window = some == null ? order.of(mark.firstVersions(), mark.keys()) : order.sorted(some, 0, some.length);
+        window = some == null ? keys.sorted(count) : some;
         wantedKeys *= WIDENING;
+        loaded = 0;
         if (lastAddress == Entries.NONE) {
-            index = order.lowerBound(window, 0, from);
+            index = keys.lowerBound(window, 0, from);
         } else {
-            entries.point(row, lastAddress);
-            index = order.lowerBound(window, 0, row.copyKey()) + 1;
+            entries.readKey(lastAddress, row);
+            index = keys.lowerBound(window, 0, row.copyKey()) + 1;
         }
     }
 
     /**
-     * The keys whose prefixes lie between the start's and the lowest in a sample, which makes about as many as wanted.
+     * The keys whose first bytes lie between the start's and the lowest in a sample, which makes about as many as wanted.
      * Null if there are so many that it pays to sort all, since that order is kept.
      */
     private int @Nullable [] select() {
-        long[] prefixes = mark.prefixes();
-        long low = Bytes.prefix(from, 0, from.length);
+        long low = KeyList.digitOf(Bytes.prefix(from, 0, from.length));
         long high = Long.MAX_VALUE;
-        for (int i = 0; i < mark.keys(); i += wantedKeys) {
-            if (prefixes[i] >= low) high = Math.min(high, prefixes[i]);
+        for (int i = 0; i < count; i += wantedKeys) {
+            if (keys.item(i) >= low) high = Math.min(high, keys.item(i) | Integer.MAX_VALUE);
         }
-        int[] chosen = new int[wantedKeys];
-        int count = 0;
-        for (int i = 0; i < mark.keys(); i++) {
-            if (Long.compareUnsigned(prefixes[i] - low, high - low) > 0) continue;
-            if (count > mark.keys() / WIDENING) return null;
-            if (count == chosen.length) chosen = Arrays.copyOf(chosen, 2 * count);
-            chosen[count++] = mark.firstVersions()[i];
+        long[] chosen = new long[wantedKeys];
+        int taken = 0;
+        for (int i = 0; i < count; i++) {
+            long item = keys.item(i);
+            if (Long.compareUnsigned(item - low, high - low) > 0) continue;
+            if (taken > count / WIDENING) return null;
+            if (taken == chosen.length) chosen = Arrays.copyOf(chosen, 2 * taken);
+            chosen[taken++] = item;
         }
         whole = high == Long.MAX_VALUE;
-        return Arrays.copyOf(chosen, count);
+        return keys.sorted(chosen, taken);
     }
 }

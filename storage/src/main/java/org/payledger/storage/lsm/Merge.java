@@ -72,8 +72,7 @@ final class Merge implements Job {
     }
 
     private boolean mergeSome(RunDraft into) throws IOException {
-        if (merged == null)
-            merged = new MergingCursor(inputs.stream().map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
+        if (merged == null) merged = Run.merged(inputs);
         rowsDone += tree.shape.rowsPerStep();
         return into.copy(merged, tree.shape.rowsPerStep(), oldest);
     }

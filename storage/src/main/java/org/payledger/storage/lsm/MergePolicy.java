@@ -15,6 +15,9 @@ final class MergePolicy {
 
     /** Runs below this size count as equal, as merging them costs next to nothing. */
     private static final long SMALL_BYTES = 64 << 10;
+    /** Heavy writing flushes claims in runs between these sizes. They wait longer, as a merge costs more than their filters. */
+    private static final long LARGE_BYTES = 6 << 20;
+    private static final long HUGE_BYTES = 8 * LARGE_BYTES;
 
     private MergePolicy() {}
 
@@ -63,7 +66,8 @@ final class MergePolicy {
         long newerBytes = 0;
         for (int i = 0; i < runs.size(); i++) {
             long bytes = Math.max(SMALL_BYTES, runs.get(i).fileBytes());
-            boolean outweighed = i + 1 >= use.fanIn && newerBytes >= bytes * (use.fanIn - 2);
+            int fanIn = use == Shape.Use.RANDOM && bytes >= LARGE_BYTES && bytes < HUGE_BYTES ? 2 * use.fanIn : use.fanIn;
+            boolean outweighed = i + 1 >= fanIn && newerBytes >= bytes * (fanIn - 2);
             // Old versions and tombstones leave only in a merge with the oldest run. This bounds them to its size.
             boolean bloated = use == Shape.Use.REWRITTEN && i == runs.size() - 1 && i >= 2 && newerBytes >= bytes;
             if (outweighed || bloated) count = i + 1;

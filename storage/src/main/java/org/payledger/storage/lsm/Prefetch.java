@@ -1,19 +1,21 @@
 package org.payledger.storage.lsm;
 
-/**
- * Java has no prefetch instruction. But a tight loop of loads that do not depend on each other waits for memory once
- * for a dozen or more of them, where work done row by row waits for each. The loop's sum ends here, so that the
- * compiler cannot drop it. An instance is one thread's working space for such loops.
- */
+/** One thread's working space for a <b>window</b> of keys whose memory is {@linkplain Memory#prefetch loaded together}. */
 final class Prefetch {
     /** How many rows to load ahead: enough to overlap, and few enough to stay in the first-level cache. */
     static final int ROWS = 64;
 
+    final int[] tags = new int[ROWS];
     final long[] hashes = new long[ROWS];
     final long[] prefixes = new long[ROWS];
-    final long[] scratch = new long[ROWS];
     final int[] addresses = new int[ROWS];
+    final long[] places = new long[2 * ROWS];
 
+    static long firstBits(int count) {
+        return -1L >>> (Long.SIZE - count);
+    }
+
+    /** The sum of a loop's loads ends here, so that the compiler cannot drop the loop. */
     static void keep(long sum) {
         if (sum == 0x5DEECE66D1234567L) Thread.onSpinWait();
     }

@@ -1,17 +1,65 @@
 package org.payledger.storage.lsm;
 
-/** A key that is being looked for, with what each layer would otherwise work out again. It is reused. */
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** A key that is being looked for or written, with what each layer would otherwise work out again. It is reused. */
 final class Probe {
-    byte[] key = Bytes.NONE;
+    /**
+     * How one tree's keys get their places in memtables. Callers choose keys, and must not be able to choose places.
+     *
+     * @param secret an odd number
+     * @param prefixBits the bits of a tag that only the key's prefix decides
+     */
+    record Placing(Hasher64 hasher, long secret, int prefixBits) {
+        /** These choose a page of the index, so the results of one moment's claims share theirs. */
+        private static final int PAGE_BITS = -1 << 20;
+
+        static Placing of(Shape shape, long secret) {
+            // Keys that hold callers' text could be made to share a public hash, and no index could split them.
+            boolean text = shape.use() == Shape.Use.REWRITTEN || shape.use() == Shape.Use.RANGES;
+            return new Placing(text ? Hashing.xxh3_64(secret * secret) : Bytes.HASHER, secret,
+                    shape.use() == Shape.Use.TIMED ? PAGE_BITS : 0);
+        }
+    }
+
+    /** Whether {@link #hash} is also the hash that filters use. */
+    final boolean hashSuitsFilters;
+    byte[] bytes = Bytes.NONE;
+    int offset;
     int length;
     long hash;
     long prefix;
+    /** See {@link HashIndex}. */
+    int tag;
 
-    Probe set(byte[] bytes, int keyLength) {
-        key = bytes;
+    private final Hasher64 hasher;
+    private final long secret;
+    private final int prefixBits;
+
+    @SuppressWarnings("ReferenceEquality")
+    Probe(Placing placing) {
+        hasher = placing.hasher;
+        secret = placing.secret;
+        prefixBits = placing.prefixBits;
+        hashSuitsFilters = hasher == Bytes.HASHER;
+    }
+
+    Probe set(byte[] array, int from, int keyLength) {
+        bytes = array;
+        offset = from;
         length = keyLength;
-        hash = Bytes.hash(bytes, 0, keyLength);
-        prefix = Bytes.prefix(bytes, 0, keyLength);
+        hash = hasher.hashBytesToLong(array, from, keyLength);
+        prefix = Bytes.prefix(array, from, keyLength);
+        tag = (scramble(hash) & ~prefixBits) | (scramble(prefix) & prefixBits);
         return this;
+    }
+
+    private int scramble(long number) {
+        return (int) ((number * secret) >>> Integer.SIZE);
+    }
+
+    long filterHash() {
+        return hashSuitsFilters ? hash : Bytes.hash(bytes, offset, length);
     }
 }

@@ -18,6 +18,14 @@ class Row {
         return valueLength == DELETED;
     }
 
+    /** For a row that owns its buffers. */
+    final void copyValueFrom(long address, int length) {
+        valueLength = length;
+        if (length <= 0) return;
+        if (value.length < length) value = new byte[Math.max(length, 2 * value.length)];
+        Memory.get(address, value, length);
+    }
+
     final byte[] copyKey() {
         return Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
     }

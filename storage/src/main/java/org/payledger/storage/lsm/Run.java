@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -84,6 +85,11 @@ final class Run extends Counted {
         RunCursor cursor = new RunCursor(this, cache);
         cursor.seek(from, from.length, Bytes.prefix(from, 0, from.length));
         return cursor;
+    }
+
+    /** All rows of some runs, which are listed newest first. */
+    static Cursor merged(List<Run> runs) {
+        return new MergingCursor(runs.stream().map(run -> run.cursor(Bytes.NONE, BlockCache.NONE)).toList());
     }
 
     @Override

@@ -15,11 +15,11 @@ final class RunCursor extends Row implements Cursor {
         blocks = new BlockReader(run, cache);
     }
 
-    /** Moves to the row of a key, if the run has one. */
+    /** Moves to the row of a key, if the run has one. The key must start its array. */
     boolean find(Run run, Probe probe) {
         blocks.switchTo(run);
-        seek(probe.key, probe.length, probe.prefix);
-        return waiting && compareKey(probe.key, 0, probe.length) == 0;
+        seek(probe.bytes, probe.length, probe.prefix);
+        return waiting && compareKey(probe.bytes, 0, probe.length) == 0;
     }
 
     /** Moves to just before the first row whose key is at least the given one. Reads only one block. */

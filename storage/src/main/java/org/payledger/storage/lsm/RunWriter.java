@@ -31,6 +31,7 @@ final class RunWriter implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 16;
     /** Syncing as it goes keeps a large file from holding up the replicated log's syncs all at once. */
     private static final int SYNC_BYTES = 4 << 20;
+    private static final int QUICK_LEVEL = -5;
 
     private final Shape shape;
     private final RunLayout layout;
@@ -63,7 +64,9 @@ final class RunWriter implements AutoCloseable {
         OutputStream plain = Channels.newOutputStream(file);
         out = new BufferedOutputStream(segment == null ? plain : new DigestOutputStream(plain, digest), BUFFER_BYTES);
         filter = layout.newFilter(maxRows, name);
-        compressor = layout.compressed() ? new ZstdCompressCtx().setLevel(1) : null;
+        // The pieces of a journal segment are compressed again when it is sealed.
+        int level = shape.use() == Shape.Use.LOG && segment == null ? QUICK_LEVEL : 1;
+        compressor = layout.compressed() ? new ZstdCompressCtx().setLevel(level) : null;
     }
 
     private static MessageDigest sha256() {

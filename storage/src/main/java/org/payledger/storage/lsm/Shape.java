@@ -87,10 +87,10 @@ record Shape(String name, Use use, boolean expires) {
 
     /** Larger memtables of the other tables would save little merging. */
     long maxMemtableBytes() {
-        return use == Use.REWRITTEN || use == Use.RANDOM ? Long.MAX_VALUE : 24 << 20;
+        return use == Use.REWRITTEN || use == Use.RANDOM || use == Use.LOG ? Long.MAX_VALUE : 24 << 20;
     }
 
-    /** Whether flushed rows stay in a {@link RowCache}. */
+    /** Whether the memtable that was flushed last stays in memory, for reads. */
     boolean cachesFlushed() {
         return use == Use.REWRITTEN || use == Use.LOG;
     }

@@ -14,6 +14,7 @@ final class Tree {
     private static final int MAX_MERGES = 4;
 
     final Shape shape;
+    final Probe.Placing placing;
     final StoreDirectory directory;
 
     private final Executor cleaner;
@@ -24,7 +25,8 @@ final class Tree {
     private long flushedRows;
     private Retention retention = Retention.UNKNOWN;
 
-    Tree(Shape shape, List<Run> runs, StoreDirectory directory, Workers workers, Upkeep upkeep) {
+    Tree(Shape shape, Probe.Placing placing, List<Run> runs, StoreDirectory directory, Workers workers, Upkeep upkeep) {
+        this.placing = placing;
         this.shape = shape;
         this.directory = directory;
         this.upkeep = upkeep;
@@ -47,9 +49,9 @@ final class Tree {
         return backlogged;
     }
 
-    synchronized void freeze(Memtable memtable) {
+    synchronized void freeze(Changes changes) {
         Layers old = layers;
-        layers = old.under(memtable);
+        layers = old.under(changes);
         old.release();
     }
 
@@ -57,19 +59,17 @@ final class Tree {
         return flushedRows;
     }
 
-    /** Puts a run, if it had any rows, in place of the oldest frozen memtable. */
-    void flushed(@Nullable Run run, @Nullable Memtable cache) {
+    /** Puts a run, if it had any rows, in place of the oldest frozen changes. */
+    void flushed(@Nullable Run run, Flush.Kind kind) {
         synchronized (this) {
-            flushedRows += layers.frozen.getLast().keys();
-            List<Run> runs = new ArrayList<>(List.of(layers.runs));
+            Changes oldest = layers.frozen.getLast();
+            flushedRows += oldest.count();
+            List<Run> runs = new ArrayList<>(kind == Flush.Kind.WHOLE ? List.of() : List.of(layers.runs));
             if (run != null) runs.addFirst(run);
-            publish(layers.frozen.subList(0, layers.frozen.size() - 1), cache, runs);
+            publish(layers.frozen.subList(0, layers.frozen.size() - 1),
+                    kind == Flush.Kind.CACHED ? oldest.memtable() : null, runs);
         }
         startMerges();
-    }
-
-    synchronized void cache(Memtable rows) {
-        publish(layers.frozen, rows, List.of(layers.runs));
     }
 
     /** Drops the runs that hold only expired rows. */
@@ -89,7 +89,7 @@ final class Tree {
     /** Puts a merge's output, if it had any rows, in place of its inputs. */
     synchronized void replace(List<Run> inputs, @Nullable Run output) {
         List<Run> runs = new ArrayList<>(List.of(layers.runs));
-        // The inputs are missing only if they expired meanwhile.
+        // The inputs are missing only if they expired meanwhile, or a flush wrote the whole table.
         int from = Collections.indexOfSubList(runs, inputs);
         if (from < 0) return;
         runs.subList(from, from + inputs.size()).clear();
@@ -105,7 +105,7 @@ final class Tree {
         if (succeeded) startMerges();
     }
 
-    private void publish(List<Memtable> frozen, @Nullable Memtable cache, List<Run> runs) {
+    private void publish(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs) {
         Layers old = layers;
         layers = new Layers(frozen, cache, runs, cleaner);
         old.release();

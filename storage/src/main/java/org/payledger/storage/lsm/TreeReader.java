@@ -1,60 +1,59 @@
 package org.payledger.storage.lsm;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.StoreReader.RowVisitor;
 
 /** Reads an active memtable and the layers under it, for one thread at a time. It owns one use of each. */
 final class TreeReader {
+    /** The active memtable at a mark. */
+    private record Pin(Changes changes, int lastAddress) {}
+
     private final Memtable active;
-    private final Memtable.@Nullable Mark pinned;
+    private final @Nullable Pin pin;
+    private final long mark;
     private final Layers layers;
     private final BlockCache.Access blocks;
-    private final Probe probe = new Probe();
-    private final long[] prefixes;
-    private final long[] scratch;
-    private final Absences absences = new Absences();
+    private final Probe.Placing placing;
+    private final Probe probe;
+    private final Prefetch space;
     private final ExpectedReads expected = new ExpectedReads();
-    private final Shape shape;
-    private final boolean mostlyAbsent;
     private final Row row = new Row();
-    private final long[] hashes;
-    private final long[] unsifted = new long[Prefetch.ROWS];
-    private final int[] addresses;
     private @Nullable RunCursor cursor;
 
-    private TreeReader(Shape shape, Memtable active, Memtable.@Nullable Mark pinned, Layers layers,
-            BlockCache.Access blocks, Prefetch space) {
-        this.shape = shape;
+    private TreeReader(Probe.Placing placing, Memtable active, long mark, Layers layers, BlockCache.Access blocks,
+            Prefetch space) {
+        this.placing = placing;
         this.active = active;
-        this.pinned = pinned;
+        this.mark = mark;
         this.layers = layers;
         this.blocks = blocks;
-        mostlyAbsent = shape.use() != Shape.Use.REWRITTEN;
-        hashes = space.hashes;
-        prefixes = space.prefixes;
-        scratch = space.scratch;
-        addresses = space.addresses;
+        this.space = space;
+        probe = new Probe(placing);
+        active.retain();
+        pin = mark == UndoLog.LATEST
+                ? null
+                : new Pin(Changes.of(active, active.changed()).retain(), active.entries.lastAddress());
     }
 
     /** For the writer's thread: it sees later writes to the memtable. */
-    static TreeReader following(Memtable active, Tree tree, BlockCache.Access blocks) {
-        active.retain();
-        return new TreeReader(tree.shape, active, null, tree.acquire(), blocks, new Prefetch());
+    static TreeReader following(Memtable active, Tree tree, BlockCache.Access blocks, Prefetch space) {
+        return new TreeReader(tree.placing, active, UndoLog.LATEST, tree.acquire(), blocks, space);
     }
 
-    /** The writer's reader once its memtable is frozen. Whatever was in memory for this one is so for that one too. */
-    TreeReader followingOn(Memtable next) {
-        next.retain();
-        return new TreeReader(shape, next, null, layers.under(active), blocks, new Prefetch());
+    /** The writer's reader once its changes are frozen. Whatever was in memory for this one is so for that one too. */
+    TreeReader followingOn(Changes frozen, Memtable next) {
+        return new TreeReader(placing, next, UndoLog.LATEST, layers.under(frozen), blocks, space);
     }
 
-    /** A reader of the same memtables and runs for any thread. It sees no later writes. */
-    TreeReader pin(BlockCache.Access cache, Prefetch space) {
+    /** A reader of the same memtables and runs for any thread, at a mark that has just been opened. */
+    TreeReader pin(long at, BlockCache.Access cache, Prefetch own) {
         layers.retain();
-        return new TreeReader(shape, active, active.pin(), layers, cache, space);
+        return new TreeReader(placing, active, at, layers, cache, own);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -62,114 +61,129 @@ final class TreeReader {
         return layers != tree.peek();
     }
 
-    /** The key's row or tombstone, valid until the next call. */
+    /** The key's value or tombstone, valid until the next call. */
     @Nullable
     Row find(byte[] key, int length) {
-        probe.set(key, length);
-        int window = expected.reached(probe.hash, hashes);
-        if (window > 0) load(window);
-        if (findInActive()) return row;
-        if (absences.contains(probe.prefix, probe.hash)) return null;
-        if (findInOtherMemtables()) return row;
-        if (layers.allInMemory()) return null;
+        boolean absent = expected.reach(probe.set(key, 0, length), active, space);
+        if (active.find(probe, mark, row)) return row;
+        return active.resident || absent ? null : findInLayers();
+    }
+
+    /** Called when an entry begins. */
+    void rewind() {
+        expected.rewind();
+    }
+
+    private @Nullable Row findInLayers() {
+        for (Memtable memtable : layers.memtables) {
+            if (memtable.find(probe, mark, row)) return row;
+            if (memtable.resident) return null;
+        }
+        long hash = probe.filterHash();
         for (int i = 0; i < layers.runs.length && probe.prefix <= layers.ceilings[i]; i++) {
             Run run = layers.runs[i];
-            if (!run.mayHold(probe.prefix, probe.hash)) continue;
+            if (!run.mayHold(probe.prefix, hash)) continue;
             if (cursor == null) cursor = new RunCursor(run, blocks);
             if (cursor.find(run, probe)) return cursor;
         }
         return null;
     }
 
-    /** A key that is absent is about to be written to the active memtable, so its slot there is needed all the same. */
-    private void load(int window) {
-        int count = active.prefetch(hashes, window, addresses);
-        if (mostlyAbsent) return;
-        for (int i = 0; i < layers.frozen.size(); i++)
-            count = layers.frozen.get(i).prefetch(hashes, count, addresses);
-        if (layers.cache != null) layers.cache.prefetch(hashes, count, addresses);
-    }
-
-    boolean holdsInMemory(byte[] key) {
-        probe.set(key, key.length);
-        return findInActive() || findInOtherMemtables();
-    }
-
-    private boolean findInActive() {
-        return active.find(probe, pinned == null ? Memtable.LATEST : pinned.end(), row);
-    }
-
-    private boolean findInOtherMemtables() {
-        for (int i = 0; i < layers.frozen.size(); i++) {
-            if (layers.frozen.get(i).find(probe, Memtable.LATEST, row)) return true;
+    /** The value of a key that is never written again, without a copy, if a memtable holds it. */
+    @Nullable
+    ByteBuffer findInMemory(byte[] key) {
+        probe.set(key, 0, key.length);
+        for (int i = -1; i < layers.memtables.length; i++) {
+            Memtable memtable = i < 0 ? active : layers.memtables[i];
+            int address = memtable.locate(probe);
+            if (address != Entries.NONE) return memtable.entries.valueInPlace(address);
         }
-        return layers.cache != null && layers.cache.find(probe, Memtable.LATEST, row);
+        return null;
     }
 
     /** Prepares {@link #find} for these keys, in this order, and returns whether it will need no run. */
     boolean prefetch(Keys keys) {
-        boolean inMemory = true;
         if (keys.count() > 1) expected.clear();
+        else if (active.resident) return true;
+        boolean inMemory = true;
         for (int from = 0; from < keys.count(); from += Prefetch.ROWS)
             inMemory &= prefetch(keys, from, Math.min(Prefetch.ROWS, keys.count() - from));
         return inMemory;
     }
 
-    private boolean prefetch(Keys keys, int from, int all) {
+    private boolean prefetch(Keys keys, int from, int count) {
         long lowest = Long.MAX_VALUE;
-        for (int i = 0; i < all; i++) {
-            hashes[i] = Bytes.hash(keys.bytes(), keys.offset(from + i), keys.length(from + i));
-            prefixes[i] = Bytes.prefix(keys.bytes(), keys.offset(from + i), keys.length(from + i));
-            lowest = Math.min(lowest, prefixes[i]);
+        for (int i = 0; i < count; i++) {
+            probe.set(keys.bytes(), keys.offset(from + i), keys.length(from + i));
+            if (keys.count() > 1) expected.add(probe);
+            if (active.resident) continue;
+            space.tags[i] = probe.tag;
+            space.hashes[i] = probe.filterHash();
+            space.prefixes[i] = probe.prefix;
+            lowest = Math.min(lowest, probe.prefix);
         }
-        if (keys.count() > 1) expected.add(hashes, all);
-        if (!mostlyAbsent && layers.allInMemory()) return true;
-        System.arraycopy(hashes, 0, unsifted, 0, all);
-        int count = mostlyAbsent && keys.count() > 1 ? all : active.sift(hashes, prefixes, all, addresses);
-        for (int i = 0; i < layers.frozen.size(); i++) {
-            Memtable frozen = layers.frozen.get(i);
-            if (frozen.reaches(lowest)) count = frozen.sift(hashes, prefixes, count, addresses);
+        if (active.resident) return true;
+        long missing = active.sift(space, Prefetch.firstBits(count));
+        for (Memtable memtable : layers.memtables) {
+            if (memtable.reaches(lowest)) missing = memtable.sift(space, missing);
         }
-        if (layers.cache != null) count = layers.cache.sift(hashes, prefixes, count, addresses);
         long suspects = 0;
-        for (int i = 0; count > 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
-            suspects |= layers.runs[i].mayHold(prefixes, hashes, count, scratch);
-        // Views are short-lived, so remembering would cost them more than it saves.
-        for (int i = 0; i < count && pinned == null; i++) {
-            if ((suspects >>> i & 1) == 0) absences.add(prefixes[i], hashes[i]);
-        }
-        for (long rest = suspects; rest != 0; rest &= rest - 1) {
-            for (int i = 0; i < all; i++) {
-                if (unsifted[i] == hashes[Long.numberOfTrailingZeros(rest)]) keys.markCold(from + i);
+        for (int i = 0; missing != 0 && i < layers.runs.length && lowest <= layers.ceilings[i]; i++)
+            suspects |= missing & layers.runs[i].mayHold(space.prefixes, space.hashes, count, space.places);
+        for (long left = missing; left != 0; left &= left - 1) {
+            int i = Long.numberOfTrailingZeros(left);
+            if ((suspects >>> i & 1) != 0) {
+                keys.markCold(from + i);
+                continue;
             }
+            keys.markAbsent(from + i);
+            // A view's index may be in the middle of a split.
+            if (keys.count() > 1 && pin == null && probe.hashSuitsFilters) expected.markAbsent(from + i);
         }
         return suspects == 0;
     }
 
     void scan(byte[] from, RowVisitor visitor) {
-        List<Cursor> sources = new ArrayList<>();
-        sources.add(new MemtableCursor(active, pinned == null ? active.mark() : pinned, from, false));
-        for (Memtable frozen : layers.frozen)
-            sources.add(new MemtableCursor(frozen, frozen.mark(), from, false));
-        long prefix = Bytes.prefix(from, 0, from.length);
         // A view may wait for the disk, and the runs are in order already.
-        if (pinned == null && layers.cache != null && layers.cache.wholeTable) {
-            sources.add(new MemtableCursor(layers.cache, layers.cache.mark(), from, false));
-        } else {
-            for (Run run : layers.runs) {
-                if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from, blocks));
-            }
-        }
-        Cursor rows = new MergingCursor(sources);
+        KeyList all = pin == null ? active.all() : null;
+        Cursor rows = all != null ? new MemtableCursor(Changes.of(active, all), mark, from, false) : cursor(from);
         for (Row next = rows.next(); next != null; next = rows.next()) {
             if (!next.deleted() && !visitor.visit(next.copyKey(), next.copyValue())) return;
         }
     }
 
+    /** Visits every value that is not a tombstone, in any order. */
+    void forEachValue(Consumer<Row> visitor) {
+        if (active.resident) {
+            Entries entries = active.entries;
+            int last = pin == null ? entries.lastAddress() : pin.lastAddress;
+            for (int at = entries.rowAfter(Entries.NONE, last); at != Entries.NONE; at = entries.rowAfter(at, last)) {
+                if (entries.readValue(at, mark, row) && !row.deleted()) visitor.accept(row);
+            }
+            return;
+        }
+        Cursor rows = cursor(Bytes.NONE);
+        for (Row next = rows.next(); next != null; next = rows.next()) {
+            if (!next.deleted()) visitor.accept(next);
+        }
+    }
+
+    private Cursor cursor(byte[] from) {
+        List<Cursor> sources = new ArrayList<>();
+        sources.add(new MemtableCursor(pin == null ? Changes.of(active, active.changed()) : pin.changes, mark, from,
+                false));
+        for (Changes frozen : layers.frozen)
+            sources.add(new MemtableCursor(frozen, mark, from, false));
+        long prefix = Bytes.prefix(from, 0, from.length);
+        for (Run run : layers.runs) {
+            if (prefix <= run.info.highestPrefix()) sources.add(run.cursor(from, blocks));
+        }
+        return new MergingCursor(sources);
+    }
+
     void close() {
         layers.release();
-        if (pinned == null) active.release();
-        else
-            active.unpin();
+        if (pin != null) pin.changes.release();
+        active.release();
     }
 }

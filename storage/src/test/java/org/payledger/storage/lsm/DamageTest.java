@@ -129,7 +129,7 @@ class DamageTest {
         Path copy = Files.createDirectory(root.resolve("copy"));
         for (Path file : Disk.list(root.resolve("checkpoint")))
             Files.copy(file, copy.resolve(file.getFileName()));
-        flipFirstBlock("accounts");
+        flipFirstBlock("marks");
         try (DurableStore store = storage.open(home())) {
             assertThatThrownBy(() -> model.assertHeldBy(store)).isInstanceOf(DamagedStore.class);
             store.restore(copy);
@@ -139,10 +139,10 @@ class DamageTest {
 
     @Test
     void damageThatAMergeFindsStopsTheStore() throws IOException {
-        flipFirstBlock("accounts");
+        flipFirstBlock("marks");
         try (DurableStore store = storage.open(home())) {
-            for (int i = 0; i < 3; i++) {
-                store.put(Table.ACCOUNTS, new byte[]{(byte) i}, new byte[1]);
+            for (int i = 0; i < 7; i++) {
+                store.put(Table.MARKS, new byte[]{(byte) i}, new byte[1]);
                 store.export(root.resolve("export" + i)).exceptionally(_ -> null).join();
             }
             assertThatThrownBy(() -> store.advance(2, 0, Long.MAX_VALUE)).isInstanceOf(DamagedStore.class);

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.payledger.ledger.store.Table;
 
 class MemtableTest {
     /** Keys that share so many bytes, and take so many values in each of the others, tie in every possible way. */
@@ -17,25 +18,29 @@ class MemtableTest {
     void scansOfAnyLengthSeeTheRowsOfTheirMark(@ForAll long seed, @ForAll @IntRange(max = 9) int sharedBytes,
             @ForAll @IntRange(min = 2, max = 256) int byteValues) {
         Random random = new Random(seed);
-        Memtable memtable = new Memtable(new ChunkPool(0, 0x9E3779B97F4A7C15L), 0);
+        LsmStorage storage = new LsmStorage(1 << 20, random);
+        UndoLog undo = new UndoLog(storage.chunks);
+        Memtable memtable = new Memtable(storage, undo, seed % 2 == 0, 0, Memtable::recycle);
+        Probe probe = new Probe(Probe.Placing.of(Shape.ALL.get(Table.ACCOUNTS.ordinal()), storage.secret));
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-        Memtable.Mark mark = memtable.pin();
-        NavigableMap<byte[], byte[]> marked = new TreeMap<>(rows);
         for (int round = 0; round < 4; round++) {
+            long mark = undo.openMark();
+            Changes then = Changes.of(memtable, memtable.changed());
+            NavigableMap<byte[], byte[]> marked = new TreeMap<>(rows);
             for (int i = random.nextInt(3_000); i > 0; i--) {
                 byte[] key = key(random, sharedBytes, byteValues);
                 byte[] value = key(random, 0, 256);
-                memtable.put(key, key.length, value, 0, value.length);
+                memtable.put(probe.set(key, 0, key.length), value, 0, value.length);
                 rows.put(key, value);
             }
+            Changes now = Changes.of(memtable, memtable.changed());
             for (int limit : new int[]{1, 50, 300, 1 << random.nextInt(14)}) {
                 byte[] from = key(random, sharedBytes, byteValues);
-                assertScan(new MemtableCursor(memtable, mark, from, false), marked.tailMap(from, true), limit);
-                assertScan(new MemtableCursor(memtable, memtable.mark(), from, false), rows.tailMap(from, true), limit);
+                assertScan(new MemtableCursor(then, mark, from, false), marked.tailMap(from, true), limit);
+                assertScan(new MemtableCursor(now, UndoLog.LATEST, from, false), rows.tailMap(from, true), limit);
             }
-            mark = memtable.pin();
-            marked = new TreeMap<>(rows);
         }
+        memtable.release();
     }
 
     private static void assertScan(Cursor cursor, NavigableMap<byte[], byte[]> expected, int limit) {

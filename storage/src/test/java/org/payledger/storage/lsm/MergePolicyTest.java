@@ -16,7 +16,7 @@ class MergePolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"RANDOM, 25, 4", "RECENT, 25, 4", "REWRITTEN, 16, 10", "TIMED, 145, 1"})
+    @CsvSource({"RANDOM, 32, 3", "RECENT, 25, 4", "REWRITTEN, 16, 10", "TIMED, 145, 1"})
     void eightGigabytesOfFlushesLeaveFewRunsAndFewRewrites(Shape.Use use, int maxRuns, int maxRewrites) {
         Shape shape = new Shape("T", use, false);
         List<RunInfo> runs = new ArrayList<>();

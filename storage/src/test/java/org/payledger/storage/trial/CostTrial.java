@@ -34,6 +34,8 @@ public final class CostTrial {
     private final int[] merchants = new int[1 << 16];
     private final int[] accounts = new int[2 * BATCH];
     private final Keys claimKeys = new Keys();
+    private final Keys resultKeys = new Keys();
+    private final Keys stateKeys = new Keys();
     private final Keys accountKeys = new Keys();
     private final ByteBuffer key = ByteBuffer.allocate(64);
     private final ByteBuffer value = ByteBuffer.allocate(128);
@@ -81,9 +83,15 @@ public final class CostTrial {
         micros += 7_000;
         claimKeys.clear();
         accountKeys.clear();
+        resultKeys.clear();
+        stateKeys.clear();
         for (int i = 0; i < BATCH; i++) {
             key.putChar(0, (char) random.nextInt(4096)).putLong(2, random.nextLong()).putLong(10, random.nextLong());
             claimKeys.add(key.array(), 0, 18);
+            if (full) {
+                resultKeys.add(key.putLong(0, micros).putLong(8, random.nextLong()).array(), 0, 24);
+                stateKeys.add(key.putLong(0, (store.lastPosition() + 2L * i) << Short.SIZE).array(), 0, 6);
+            }
             accounts[2 * i] = random.nextInt(customers);
             accounts[2 * i + 1] = merchants[random.nextInt(merchants.length)];
             accountKeys.add(key.array(), 0, accountKey(accounts[2 * i]));
@@ -91,6 +99,8 @@ public final class CostTrial {
         }
         store.prefetch(Table.CLAIMS, claimKeys);
         store.prefetch(Table.ACCOUNTS, accountKeys);
+        store.prefetch(Table.RESULTS, resultKeys);
+        store.prefetch(Table.STATES, stateKeys);
         store.advance(micros, 0, Long.MAX_VALUE);
         for (int i = 0; i < BATCH; i++)
             payOne(i);
@@ -106,10 +116,10 @@ public final class CostTrial {
         value.putLong(0, random.nextLong()).putLong(8, random.nextLong()).putLong(16, micros).putLong(24, position);
         store.put(Table.CLAIMS, key.array(), 18, value.array(), 0, CLAIM_BYTES);
         if (!full) return;
-        key.putLong(0, micros).putLong(8, random.nextLong());
+        System.arraycopy(resultKeys.bytes(), resultKeys.offset(i), key.array(), 0, 24);
         store.find(Table.RESULTS, key.array(), 24, found);
         store.put(Table.RESULTS, key.array(), 24, value.array(), 26, 6);
-        key.putLong(0, position << Short.SIZE);
+        System.arraycopy(stateKeys.bytes(), stateKeys.offset(i), key.array(), 0, 6);
         store.find(Table.STATES, key.array(), 6, found);
         store.put(Table.STATES, key.array(), 6, value.array(), 29, 3);
         store.append(record.array(), 0, 12);

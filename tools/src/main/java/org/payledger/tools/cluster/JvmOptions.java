@@ -39,18 +39,18 @@ public final class JvmOptions {
                 : forOwnMachine();
     }
 
-    /** Half of the memory is left for filters, socket buffers and the page cache. */
+    /** The rest of the memory is for the stores, socket buffers and the page cache. */
     public static String forOwnMachine() {
         return COMMON + FEW + """
-                -XX:InitialRAMPercentage=50
-                -XX:MaxRAMPercentage=50
+                -XX:InitialRAMPercentage=25
+                -XX:MaxRAMPercentage=25
                 """;
     }
 
-    /** For one of several nodes on this machine, with as much again left for whatever else runs here. */
+    /** For one of several nodes on this machine, with room left for their stores and whatever else runs here. */
     static String forSharedMachine(int nodes) {
         long memoryMb = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        long heapMb = Math.clamp(memoryMb / 2 / (nodes + 1), 256, 8192);
+        long heapMb = Math.clamp(memoryMb / 3 / (nodes + 1), 256, 8192);
         int cores = Math.ceilDiv(CORES, nodes);
         return COMMON + (cores < MANY_CORES ? FEW : many(heapMb))
                 + String.format(Locale.ROOT, """

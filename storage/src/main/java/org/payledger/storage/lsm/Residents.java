@@ -1,0 +1,70 @@
+package org.payledger.storage.lsm;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which tables are {@linkplain Memtable resident}, and loads them. */
+final class Residents {
+    /** A table's changes are flushed before they are so many that sorting them would take much memory. */
+    static final int MAX_CHANGED_KEYS = 1 << 20;
+
+    /** The writer copies no more rows than this to be rid of garbage. */
+    private static final int MAX_COPIED_BYTES = 4 << 20;
+    private static final int MIN_GARBAGE_BYTES = 1 << 18;
+    private static final int LEAST_ROW_BYTES = 40;
+    private static final int ROWS_PER_CHECK = 1 << 14;
+
+    private Residents() {}
+
+    /** The newer runs mostly repeat the rows of the largest. */
+    static long rowsOf(Tree tree) {
+        return tree.peek().infos().stream().mapToLong(RunInfo::rows).max().orElse(0);
+    }
+
+    /** Reads a whole table from its runs, unless it does not fit in what is left. This blocks. */
+    static @Nullable Memtable load(Tree tree, LsmStorage storage, Supplier<Memtable> empty) {
+        if (tree.shape.use() != Shape.Use.REWRITTEN) return null;
+        if (rowsOf(tree) > 0 && rowsOf(tree) * LEAST_ROW_BYTES > storage.spareResidentBytes()) return null;
+        Memtable table = empty.get();
+        Probe key = new Probe(tree.placing);
+        long counted = 0;
+        boolean loaded = false;
+        try {
+            Cursor rows = Run.merged(List.of(tree.peek().runs));
+            for (Row row = rows.next(); row != null; row = rows.next()) {
+                if (row.deleted()) continue;
+                table.load(key.set(row.key, row.keyOffset, row.keyLength), row);
+                if (table.keys() % ROWS_PER_CHECK != 0) continue;
+                // Other stores may be loading too.
+                storage.addResidentBytes(table.bytes() - counted);
+                counted = table.bytes();
+                if (storage.spareResidentBytes() < 0 || table.entries.crowded()) return null;
+            }
+            loaded = true;
+            return table;
+        } finally {
+            storage.addResidentBytes(-counted);
+            if (!loaded) table.release();
+        }
+    }
+
+    static boolean isMostlyGarbage(Memtable table) {
+        return table.entries.garbageBytes() > Math.max(MIN_GARBAGE_BYTES, table.entries.bytes() / 2);
+    }
+
+    /** A copy of a table without its garbage, or null if making one would take too long. */
+    static @Nullable Memtable compact(Memtable table, Probe key, Supplier<Memtable> empty) {
+        Entries entries = table.entries;
+        if (entries.bytes() - entries.garbageBytes() > MAX_COPIED_BYTES) return null;
+        Memtable copy = empty.get();
+        Row row = new Row();
+        int last = entries.lastAddress();
+        for (int at = entries.rowAfter(Entries.NONE, last); at != Entries.NONE; at = entries.rowAfter(at, last)) {
+            if (!entries.readValue(at, UndoLog.LATEST, row) || row.deleted()) continue;
+            entries.readKey(at, row);
+            copy.load(key.set(row.key, 0, row.keyLength), row);
+        }
+        return copy;
+    }
+}
