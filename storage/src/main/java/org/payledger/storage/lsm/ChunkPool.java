@@ -3,8 +3,8 @@ package org.payledger.storage.lsm;
 import java.lang.foreign.Arena;
 import java.lang.ref.Cleaner;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Hands out the memory of memtables, which lies outside the heap, and keeps some for the next. Thread-safe. */
 final class ChunkPool {

@@ -66,7 +66,9 @@ final class MergePolicy {
         long newerBytes = 0;
         for (int i = 0; i < runs.size(); i++) {
             long bytes = Math.max(SMALL_BYTES, runs.get(i).fileBytes());
-            int fanIn = use == Shape.Use.RANDOM && bytes >= LARGE_BYTES && bytes < HUGE_BYTES ? 2 * use.fanIn : use.fanIn;
+            int fanIn = use == Shape.Use.RANDOM && bytes >= LARGE_BYTES && bytes < HUGE_BYTES
+                    ? 2 * use.fanIn
+                    : use.fanIn;
             boolean outweighed = i + 1 >= fanIn && newerBytes >= bytes * (fanIn - 2);
             // Old versions and tombstones leave only in a merge with the oldest run. This bounds them to its size.
             boolean bloated = use == Shape.Use.REWRITTEN && i == runs.size() - 1 && i >= 2 && newerBytes >= bytes;

@@ -18,13 +18,13 @@ import org.payledger.storage.files.Disk;
 
 /**
  * One replica with a month of payments. The arguments are a directory, the number of customers, and then any of these
- * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days; retry the
+ * steps, in order: {@code create} the accounts; {@code load=N} payments over 30 days, without notifications; retry the
  * {@code first} key; {@code retry} some of the oldest at random; {@code pay=N} new payments; {@code pay=N=D}, which spreads them over D days, so that old keys may expire; {@code rest=S} for S seconds, so that merges may finish.
  */
 public final class RetentionTrial {
     private static final long DAY_MICROS = 86_400_000_000L;
     private static final int RETRIES = 2_000;
-    /** The keys of the first day, if the month had 195 million. */
+    /** The keys of the first half day, if the month had 400 million. */
     private static final int OLDEST = 6_500_000;
 
     private final DurableStore store;
@@ -34,12 +34,12 @@ public final class RetentionTrial {
     private RetentionTrial(DurableStore store, Path root, int customers) {
         this.store = store;
         home = root.resolve("store");
-        driver = new ShardDriver(store, root.resolve("checkpoint"), customers);
+        driver = new ShardDriver(store, root.resolve("checkpoint"), customers, Boolean.getBoolean("realistic"));
     }
 
     public static void main(String[] arguments) throws IOException {
         Path root = Path.of(arguments[0]);
-        long memory = Runtime.getRuntime().maxMemory() / 3;
+        long memory = Runtime.getRuntime().maxMemory() * 7 / 8;
         try (NettyLoops loops = new NettyLoops(1, Duration.ZERO);
                 DurableStore store = Storage.create(memory).open(root.resolve("store"), loops.loops().first())) {
             RetentionTrial trial = new RetentionTrial(store, root, Integer.parseInt(arguments[1]));
@@ -93,7 +93,7 @@ public final class RetentionTrial {
             long start = System.nanoTime();
             awaitRoom();
             driver.nowMicros += overMicros / nanos.length;
-            driver.pay(firstNumber + (long) batch * ShardDriver.BATCH);
+            driver.pay(firstNumber + (long) batch * ShardDriver.BATCH, !name.equals("load"));
             nanos[batch] = System.nanoTime() - start;
             if (batch % 40_000 == 39_999) System.out.printf("  %d s, %s%n", (start - began) / 1_000_000_000, sizes());
         }

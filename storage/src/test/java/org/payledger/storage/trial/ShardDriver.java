@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -42,13 +43,16 @@ final class ShardDriver {
     private final DurableStore store;
     private final Path checkpoints;
     private final int customers;
+    private final boolean realistic;
     private final Shard shard;
     private final Encoder frame = new Encoder(1 << 16);
     private List<Command> notifications = List.of();
     private CompletableFuture<Void> checkpoint = CompletableFuture.completedFuture(null);
     private long uncheckpointed;
 
-    ShardDriver(DurableStore store, Path checkpoints, int customers) {
+    /** @param realistic whether account ids are UUIDs, and each payment has two fields of metadata */
+    ShardDriver(DurableStore store, Path checkpoints, int customers, boolean realistic) {
+        this.realistic = realistic;
         this.store = store;
         this.checkpoints = checkpoints;
         this.customers = customers;
@@ -60,8 +64,8 @@ final class ShardDriver {
         List<Command> commands = new ArrayList<>();
         for (int i = -MERCHANTS; i < customers; i++) {
             AccountDefinition account = i < 0
-                    ? new AccountDefinition("merchant-" + ~i, AccountKind.MERCHANT, "USD", 0, 0)
-                    : new AccountDefinition("customer-" + i, AccountKind.CUSTOMER, "USD", 1_000_000_000, 0);
+                    ? new AccountDefinition(id("merchant-", ~i), AccountKind.MERCHANT, "USD", 0, 0)
+                    : new AccountDefinition(id("customer-", i), AccountKind.CUSTOMER, "USD", 1_000_000_000, 0);
             commands.add(new Command.Create(account, List.of()));
             if (commands.size() < BATCH && i < customers - 1) continue;
             apply(commands).forEach(reply -> require(reply.equals(new Reply.Created(false)), reply));
@@ -69,12 +73,14 @@ final class ShardDriver {
         }
     }
 
-    /** Claims and executes a batch of new payments, and applies the success notifications of the batch before. */
-    void pay(long firstNumber) throws IOException {
+    /** Makes a batch of new payments, and may apply the success notifications of the batch before. */
+    void pay(long firstNumber, boolean notified) throws IOException {
         List<TransactionId> payments = submit(firstNumber, BATCH, false);
-        apply(notifications).forEach(reply -> require(reply instanceof Reply.Ok, reply));
-        notifications = payments.stream()
-                .<Command>map(id -> new Command.Notify(id, Fact.SUCCEEDED, List.of())).toList();
+        if (notified) {
+            apply(notifications).forEach(reply -> require(reply instanceof Reply.Ok, reply));
+            notifications = payments.stream()
+                    .<Command>map(id -> new Command.Notify(id, Fact.SUCCEEDED, List.of())).toList();
+        }
         uncheckpointed += BATCH;
         if (uncheckpointed >= PAYMENTS_PER_CHECKPOINT && checkpoint.isDone()) checkpoint();
     }
@@ -103,12 +109,8 @@ final class ShardDriver {
         List<Command> commands = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             requests.add(request(firstNumber + i));
-            commands.add(new Command.ClaimKey(requests.get(i).key(), requests.get(i).fingerprint(), 0, null));
-        }
-        List<Reply> claims = apply(commands);
-        for (int i = 0; i < count; i++) {
-            commands.set(i, new Command.Execute(requests.get(i).key(), ((Reply.Claimed) claims.get(i)).time(),
-                    requests.get(i).order(), List.of(), List.of()));
+            Request request = requests.get(i);
+            commands.add(new Command.ClaimKey(request.key(), request.fingerprint(), 0, request.order()));
         }
         List<Reply> replies = apply(commands);
         List<TransactionId> ids = new ArrayList<>();
@@ -129,9 +131,20 @@ final class ShardDriver {
         long amount = random.nextLong(100, 20_000);
         return new Request(new KeyHash(random.nextInt(SlotMap.SLOTS), new Digest(random.nextLong(), random.nextLong())),
                 new Digest(random.nextLong(), random.nextLong()),
-                new Order.Payment("customer-" + random.nextInt(customers),
-                        "merchant-" + ((int) Math.pow(MERCHANTS, random.nextDouble()) - 1), amount,
-                        30 + amount * 29 / 1000, "USD", Metadata.NONE));
+                new Order.Payment(id("customer-", random.nextInt(customers)),
+                        id("merchant-", (int) Math.pow(MERCHANTS, random.nextDouble()) - 1), amount,
+                        30 + amount * 29 / 1000, "USD", realistic ? metadata(random) : Metadata.NONE));
+    }
+
+    private String id(String kind, int number) {
+        if (!realistic) return kind + number;
+        SplittableRandom random = new SplittableRandom((long) kind.hashCode() << Integer.SIZE | number);
+        return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+
+    private static Metadata metadata(SplittableRandom random) {
+        return new Metadata(List.of(new Metadata.Label("channel", random.nextBoolean() ? "web" : "app"),
+                new Metadata.Label("order_id", new UUID(random.nextLong(), random.nextLong()).toString())));
     }
 
     private List<Reply> apply(List<Command> commands) {
