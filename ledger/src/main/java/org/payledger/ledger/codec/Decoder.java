@@ -91,18 +91,22 @@ public final class Decoder {
         return (value >>> 1) ^ -(value & 1);
     }
 
-    /** Lengths of two to eight bytes take no branch of their own, since the processor could not predict it. */
+    /** It is small enough to be compiled into each caller, whose own values then predict its branch. */
     private long readUnsigned() {
+        return at < end && bytes[at] >= 0 ? bytes[at++] : readLonger();
+    }
+
+    /** Lengths of two to eight bytes take no branch of their own, since the processor could not predict it. */
+    private long readLonger() {
         int from = at;
-        if (from > end - Long.BYTES) return readBytewise();
+        // It may look past the end, but not past the array, and takes nothing from there.
+        if (from > bytes.length - Long.BYTES) return readBytewise();
         long word = (long) Encoder.VARINTS.get(bytes, from);
-        if ((byte) word >= 0) {
-            at = from + 1;
-            return word & 0x7F;
-        }
+        
         long ends = ~word & Encoder.CONTINUATIONS;
-        if (ends == 0) return readBytewise();
-        at = from + (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
+        int next = from + (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
+        if (ends == 0 || next > end) return readBytewise();
+        at = next;
         word &= ends ^ (ends - 1);
         word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
         word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
@@ -205,11 +209,17 @@ public final class Decoder {
 
     /** Reads a count of things that each take at least a byte, so that bad input cannot ask for much memory. */
     public int readLength() {
-        // Nearly every length is one byte: not negative, and with no other after it.
-        boolean brief = at < end && (bytes[at] & 0x81) == 0;
-        int length = brief ? bytes[at++] >> 1 : readInt();
+        long length = readLong();
         if (length < 0 || length > end - at) throw new MalformedException("impossible length " + length);
-        return length;
+        return (int) length;
+    }
+
+    /** Passes over up to seven bytes, but only if they are all zero. */
+    public boolean skipZeros(int count) {
+        boolean zeros = count <= end - at && at <= bytes.length - Long.BYTES
+                && (long) Encoder.LONGS.get(bytes, at) >>> (Long.SIZE - count * Byte.SIZE) == 0;
+        if (zeros) at += count;
+        return zeros;
     }
 
     /** Passes over some bytes, and returns the index of the first. */

@@ -57,11 +57,16 @@ public final class Encoder {
 
     /** Writes a zigzag varint. */
     public void writeLong(long value) {
-        reserve(10);
         long rest = (value << 1) ^ (value >> 63);
-        if (rest >>> 7 == 0) {
-            bytes[size++] = (byte) rest;
-        } else if (rest >>> 56 == 0) {
+        // This much is small enough to be compiled into each caller.
+        if (rest >>> 7 == 0 && size < bytes.length) bytes[size++] = (byte) rest;
+        else
+            writeLonger(rest);
+    }
+
+    private void writeLonger(long rest) {
+        reserve(10);
+        if (rest >>> 7 != 0 && rest >>> 56 == 0) {
             long word = (rest & 0x0FFF_FFFFL) | (rest << 4 & 0x0FFF_FFFF_0000_0000L);
             word = (word & 0x0000_3FFF_0000_3FFFL) | (word << 2 & 0x3FFF_0000_3FFF_0000L);
             word = (word & 0x007F_007F_007F_007FL) | (word << 1 & 0x7F00_7F00_7F00_7F00L);
@@ -93,6 +98,12 @@ public final class Encoder {
         reserve(Long.BYTES);
         LONGS.set(bytes, size, value);
         size += Long.BYTES;
+    }
+
+    /** Writes up to eight bytes of zero. */
+    public void writeZeros(int count) {
+        writeFixed(0);
+        size -= Long.BYTES - count;
     }
 
     /** Writes a small value as twice itself, and any other as 1 followed by its two's complement. */

@@ -27,6 +27,14 @@ public final class Exacts {
         return Exact.signum(high(place), low(place));
     }
 
+    /** Whether the numbers from one place up to and including another are all zero. */
+    public boolean areZero(int first, int last) {
+        long bits = 0;
+        for (int i = 2 * first; i <= 2 * last + 1; i++)
+            bits |= halves[i];
+        return bits == 0;
+    }
+
     public void clear() {
         Arrays.fill(halves, 0);
     }

@@ -24,6 +24,8 @@ final class Account {
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
+    /** A row has two stretches of this many numbers, which are all zero in most accounts. */
+    private static final int SELDOM_SET = 5;
     // The places of its sums, which are in the order of the row.
     private static final int BORROWED = 0;
     private static final int REPAID = 1;
@@ -108,25 +110,31 @@ final class Account {
     /** Takes a stored row, which must fill the decoder. */
     void load(Decoder in) {
         int from = in.position();
+        sums.clear();
         kind = in.readConstant(KINDS);
         currency = in.readString();
         atHome = in.skipIf(AT_HOME);
         if (atHome) {
             created = in.readLong();
             openingBalance = in.readLong();
-            creditLimit = in.readLong();
-            sums.read(in, BORROWED, REPAID);
-            links = in.readInt();
-            activeLinks = in.readInt();
+            boolean plain = in.skipZeros(SELDOM_SET);
+            creditLimit = plain ? 0 : in.readLong();
+            if (!plain) sums.read(in, BORROWED, REPAID);
+            links = plain ? 0 : in.readInt();
+            activeLinks = plain ? 0 : in.readInt();
         } else if (in.skipIf(AWAY)) {
             setAway(in.readConstant(PHASES), in.readLong(), in.readLong());
         } else {
             throw new MalformedException("an account has an unknown role");
         }
         headLength = in.position() - from;
-        sums.read(in, CREDITS, RELEASED);
-        era = in.readInt();
-        sums.read(in, GIVEN, RECEIVED);
+        sums.read(in, CREDITS, DEBITS);
+        era = 0;
+        if (!in.skipZeros(SELDOM_SET)) {
+            sums.read(in, RESERVED, RELEASED);
+            era = in.readInt();
+            sums.read(in, GIVEN, RECEIVED);
+        }
         lastPosition = in.readLong();
         lastTime = in.readLong();
         unmarked = in.readInt();
@@ -139,9 +147,14 @@ final class Account {
         if (headLength > 0) out.writeRaw(bytes, keyLength, headLength);
         else
             writeHead(out);
-        sums.write(out, CREDITS, RELEASED);
-        out.writeInt(era);
-        sums.write(out, GIVEN, RECEIVED);
+        sums.write(out, CREDITS, DEBITS);
+        if (era == 0 && sums.areZero(RESERVED, RECEIVED)) {
+            out.writeZeros(SELDOM_SET);
+        } else {
+            sums.write(out, RESERVED, RELEASED);
+            out.writeInt(era);
+            sums.write(out, GIVEN, RECEIVED);
+        }
         out.writeLong(lastPosition);
         out.writeLong(lastTime);
         out.writeInt(unmarked);
@@ -316,11 +329,13 @@ final class Account {
     }
 
     private void workOutMissing(long debit, boolean repays) {
-        sums.set(SCRATCH, debit);
-        sums.add(SCRATCH, -creditLimit);
-        sums.addDifference(SCRATCH, DEBITS, CREDITS);
-        sums.addDifference(SCRATCH, RESERVED, RELEASED);
-        sums.addDifference(SCRATCH, GIVEN, RECEIVED);
+        sums.setDifference(SCRATCH, DEBITS, CREDITS);
+        sums.add(SCRATCH, debit);
+        if (creditLimit != 0) sums.add(SCRATCH, -creditLimit);
+        if (!sums.areZero(RESERVED, RECEIVED)) {
+            sums.addDifference(SCRATCH, RESERVED, RELEASED);
+            sums.addDifference(SCRATCH, GIVEN, RECEIVED);
+        }
         if (repays) sums.addDifference(SCRATCH, BORROWED, REPAID);
     }
 

@@ -10,6 +10,8 @@ import org.payledger.ledger.protocol.Reply;
  * here, so a follower never reads it, and it is sent in the bytes in which it is stored.
  */
 final class Replies {
+    private static final int PAID = Codec.tagOf(Reply.Paid.class);
+    private static final int CLAIMED = Codec.tagOf(Reply.Claimed.class);
     private static final int POSTED = Codec.tagOf(Reply.Posted.class);
     private static final int FOUND = Codec.tagOf(Reply.Found.class);
 
@@ -41,7 +43,16 @@ final class Replies {
     }
 
     void addToCommand(Reply reply) {
-        if (reply instanceof Reply.Located(long position, boolean replayed)) {
+        if (reply instanceof Reply.Paid(long position, long time)) {
+            out.writeByte(PAID);
+            out.writeLong(position);
+            out.writeLong(time);
+        } else if (reply instanceof Reply.Claimed(int shard, long time, boolean parked)) {
+            out.writeByte(CLAIMED);
+            out.writeInt(shard);
+            out.writeLong(time);
+            out.writeBoolean(parked);
+        } else if (reply instanceof Reply.Located(long position, boolean replayed)) {
             out.writeByte(POSTED);
             journal.copy(position, out);
             out.writeBoolean(replayed);

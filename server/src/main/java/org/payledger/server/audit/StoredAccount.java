@@ -20,6 +20,8 @@ final class StoredAccount {
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
+    /** A row has two stretches of this many numbers, which are all zero in most accounts. */
+    private static final int SELDOM_SET = 5;
     // The places of its sums. The figures come first, in their own order.
     private static final int CREDITS = Figure.CREDITS.ordinal();
     private static final int DEBITS = Figure.DEBITS.ordinal();
@@ -107,17 +109,25 @@ final class StoredAccount {
         // A home's time of creation and opening balance, or another part's epoch and time of opening.
         row.readLong();
         row.readLong();
-        creditLimit = atHome ? row.readLong() : 0;
+        creditLimit = 0;
+        links = 0;
+        if (!atHome || row.skipZeros(SELDOM_SET)) return;
+        creditLimit = row.readLong();
         // What it has borrowed and repaid.
-        if (atHome) sums.read(row, SCRATCH, SCRATCH + 1);
-        links = atHome ? row.readInt() : 0;
-        if (atHome) row.readInt();
+        sums.read(row, SCRATCH, SCRATCH + 1);
+        links = row.readInt();
+        row.readInt();
     }
 
     private void readRest(Decoder row) {
-        sums.read(row, CREDITS, RELEASED);
-        era = row.readInt();
-        sums.read(row, GIVEN, RECEIVED);
+        sums.clear();
+        sums.read(row, CREDITS, DEBITS);
+        era = 0;
+        if (!row.skipZeros(SELDOM_SET)) {
+            sums.read(row, RESERVED, RELEASED);
+            era = row.readInt();
+            sums.read(row, GIVEN, RECEIVED);
+        }
         sums.set(Figure.LAST_POSITION.ordinal(), row.readLong());
         // The last entry's time, and the entries since the last mark.
         row.readLong();
