@@ -102,7 +102,7 @@ public final class Decoder {
         // It may look past the end, but not past the array, and takes nothing from there.
         if (from > bytes.length - Long.BYTES) return readBytewise();
         long word = (long) Encoder.VARINTS.get(bytes, from);
-        
+
         long ends = ~word & Encoder.CONTINUATIONS;
         int next = from + (Long.numberOfTrailingZeros(ends) >>> 3) + 1;
         if (ends == 0 || next > end) return readBytewise();

@@ -67,15 +67,22 @@ final class Interval {
             if (after.hasReceivedSince(before)) receivers.putIfAbsent(after.name(), before.received());
         }
         if (!sketch.agrees(0)) name(end);
-        changesFrom(lookedUpFrom)
-                .forEach((account, change) -> Tallies.check(account, null, decode(account, change.after),
-                        decode(account, end.get(Table.ACCOUNTS, RowKeys.account(account))), findings));
+        changesFrom(lookedUpFrom).forEach((account, change) -> lookUp(end, account, change.after));
         receivers.forEach((account, received) -> {
             byte[] key = RowKeys.account(account);
             byte[] row = end.get(Table.ACCOUNTS, key);
             if (row != null && after.name(key, 0, key.length).load(row, 0, row.length))
                 rights.check(end, after, received);
         });
+    }
+
+    /** A note may be later than the view, if no record came between. It then has the same figures, or is a new row's. */
+    private void lookUp(StoreReader end, String account, byte[] noted) {
+        AccountRow given = decode(account, noted);
+        AccountRow held = decode(account, end.get(Table.ACCOUNTS, RowKeys.account(account)));
+        if (given == null || (held == null && Figure.ALL.stream().allMatch(figure -> figure.in(given).signum() == 0)))
+            return;
+        Tallies.check(account, null, given, held, findings);
     }
 
     private boolean next() {

@@ -322,6 +322,19 @@ class AuditTest {
     }
 
     @Test
+    void anAccountThatIsOpenedJustAfterARoundsViewIsNoFinding() {
+        try (Watch watch = watch(0, homeOf("late"))) {
+            // This may write a seal, and the next entry then writes none.
+            rig.call(Gateway::snapshot);
+            StoreView view = rig.nodes.getFirst().view(homeOf("late")).join();
+            rig.call(
+                    gateway -> gateway.createAccount(new AccountDefinition("late", AccountKind.MERCHANT, "USD", 0, 0)));
+            watch.round(view, 0, 0);
+            assertThat(watch.allFindings()).isEmpty();
+        }
+    }
+
+    @Test
     void rightsFromNowhereAreFound() {
         int away = submit(payment(IntStream.range(0, CUSTOMERS).mapToObj(i -> "c" + i)
                 .filter(customer -> homeOf(customer) != homeOf("m")).findFirst().orElseThrow())).shard();
