@@ -1,15 +1,12 @@
 package org.payledger.ledger.simulation;
 
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.gateway.Page;
 import org.payledger.ledger.gateway.Unavailable;
 
 /** Callers that resend a request, through any node, until it has an answer. */
@@ -41,31 +38,6 @@ final class Clients {
     <T> void call(Function<Gateway, CompletableFuture<T>> request, Consumer<T> onAnswer) {
         outstanding++;
         new Call<>(request, onAnswer).attempt();
-    }
-
-    /** Reads pages to the end, each through any node. */
-    <T> void pages(BiFunction<Gateway, @Nullable String, CompletableFuture<Page<T>>> request, Consumer<List<T>> onAll) {
-        page(request, null, List.of(), onAll);
-    }
-
-    private <T> void page(BiFunction<Gateway, @Nullable String, CompletableFuture<Page<T>>> request,
-            @Nullable String cursor, List<T> before, Consumer<List<T>> onAll) {
-        call(gateway -> request.apply(gateway, cursor), once(page -> {
-            List<T> all = Stream.concat(before.stream(), page.data().stream()).toList();
-            if (page.nextCursor() == null) {
-                onAll.accept(all);
-            } else {
-                page(request, page.nextCursor(), all, onAll);
-            }
-        }));
-    }
-
-    static <T> Consumer<T> once(Consumer<T> action) {
-        boolean[] done = {false};
-        return value -> {
-            if (!done[0]) action.accept(value);
-            done[0] = true;
-        };
     }
 
     private final class Call<T> {

@@ -68,7 +68,7 @@ final class ForcedQuorumTest {
         static final long SECOND = 1_000_000;
         static final long DAY = 86_400 * SECOND;
         static final int SLOTS_PER_MOVE = SlotMap.SLOTS / 8;
-        static final String USD = Buyers.USD;
+        static final String USD = BusyLedger.USD;
 
         final World world;
         final int shards;
@@ -95,10 +95,10 @@ final class ForcedQuorumTest {
         }
 
         void run() {
-            for (String id : Buyers.CUSTOMERS) {
+            for (String id : BusyLedger.CUSTOMERS) {
                 world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, USD, 500, 0)));
             }
-            for (String id : Buyers.MERCHANTS) {
+            for (String id : BusyLedger.MERCHANTS) {
                 world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.MERCHANT, USD, 0, 0)));
             }
             for (int forced = 1; forced <= 2; forced++) {
@@ -135,7 +135,7 @@ final class ForcedQuorumTest {
 
         void trade(int steps) {
             for (int i = 0; i < steps; i++) {
-                String merchant = pick(Buyers.MERCHANTS);
+                String merchant = pick(BusyLedger.MERCHANTS);
                 long amount = random.nextLong(4, 60);
                 int kind = random.nextInt(10);
                 if (restless ? i % 4 == 3 : moving && i % 10 == 9) {
@@ -149,7 +149,7 @@ final class ForcedQuorumTest {
                     TransactionId id = pick(payments).id();
                     if (world.await(gateway.find(id)).isEmpty()) continue;
                     world.await(gateway.notify(id, new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
-                } else if (submit(new Order.Payment(pick(Buyers.CUSTOMERS), merchant, amount, 3, USD,
+                } else if (submit(new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, amount, 3, USD,
                         Metadata.NONE)) instanceof Outcome.Applied<Recorded> paid) {
                     payments.add(paid.value());
                 }
@@ -170,10 +170,10 @@ final class ForcedQuorumTest {
         /** Requests before and during the mending may be refused as retryable, but must do no lasting harm. */
         void race() {
             for (int i = random.nextInt(12); i > 0; i--) {
-                String merchant = pick(Buyers.MERCHANTS);
+                String merchant = pick(BusyLedger.MERCHANTS);
                 Order order = random.nextBoolean()
                         ? new Order.Transfer(merchant, "funding:USD", random.nextLong(1, 60), USD, Metadata.NONE)
-                        : new Order.Payment(pick(Buyers.CUSTOMERS), merchant, 9, 3, USD, Metadata.NONE);
+                        : new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, 9, 3, USD, Metadata.NONE);
                 Fact fact = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 5);
                 String key = remember(order);
                 world.scheduler.after(random.nextLong(30_000), () -> {
@@ -212,7 +212,7 @@ final class ForcedQuorumTest {
                         assertThat(account(id).balance().signum()).as(id).isNotNegative();
                         long available = account(id).available().longValueExact();
                         assertThat(payOut(id, Math.max(1, available + 1))).as(id).isInstanceOf(Outcome.Refused.class);
-                        if (available > 0 && !Buyers.CUSTOMERS.contains(id)) {
+                        if (available > 0 && !BusyLedger.CUSTOMERS.contains(id)) {
                             assertThat(payOut(id, available)).as(id).isInstanceOf(Outcome.Applied.class);
                         }
                     });

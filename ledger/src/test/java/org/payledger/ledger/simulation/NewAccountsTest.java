@@ -15,7 +15,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 
-/** {@link Simulation} creates its accounts before any fault. Here they are created while their slots move. */
+/** Accounts are created while their slots move. */
 final class NewAccountsTest {
     private static final int SHARDS = 4;
     private static final long SPREAD_MICROS = 100_000;

@@ -1,5 +1,9 @@
 package org.payledger.ledger.simulation;
 
+import org.payledger.ledger.shard.RowKeys;
+
+import org.payledger.ledger.store.StoreReader.RowVisitor;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -33,10 +37,9 @@ final class PrefetchTest {
     @Test
     void anEntryIsFetchedBeforeItIsAppliedAndMakesTheSameRows() {
         for (long seed = 0; seed < SEEDS; seed++) {
-            Simulation simulation = new Simulation(seed);
-            simulation.run();
-            for (int number = 0; number < simulation.world.shards.size(); number++) {
-                replay(simulation.world, number);
+            World world = BusyLedger.after(seed);
+            for (int number = 0; number < world.shards.size(); number++) {
+                replay(world, number);
             }
         }
         assertThat(reads).isGreaterThan(10_000);
@@ -148,7 +151,10 @@ final class PrefetchTest {
 
         private void touch(Place place) {
             if (onLoop) reads++;
-            if (inMemory.add(place) && onLoop) waits.merge(place.table, 1, Integer::sum);
+            // A payment names its payer's span only once it turns out to lack rights, which few ever do.
+            boolean ofPayer = place.table.equals("SPANS") && BusyLedger.CUSTOMERS.stream()
+                    .anyMatch(id -> place.key.equals(ByteBuffer.wrap(RowKeys.account(id))));
+            if (inMemory.add(place) && onLoop) waits.merge(ofPayer ? "a payer's span" : place.table, 1, Integer::sum);
         }
 
         private static Place place(Table table, byte[] key) {

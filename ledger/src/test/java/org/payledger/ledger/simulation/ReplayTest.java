@@ -71,9 +71,7 @@ final class ReplayTest {
         List<Recording> recordings = new ArrayList<>();
         Set<Class<?>> kinds = new HashSet<>();
         for (long seed = 0; seed < SEEDS; seed++) {
-            Simulation simulation = new Simulation(seed);
-            simulation.run();
-            World world = simulation.world;
+            World world = BusyLedger.after(seed);
             for (int number = 0; number < world.shards.size(); number++) {
                 SimulatedShard shard = world.shards.get(number);
                 shard.commands().forEach(command -> kinds.add(command.getClass()));

@@ -41,7 +41,6 @@ final class SimulatedShard {
     private final Function<Store, Shard> open;
     private final Scheduler scheduler;
     private final SplittableRandom random;
-    private final Runnable committed;
     private List<Pending> pending = new ArrayList<>();
     private Shard shard;
     private long skewMicros;
@@ -51,11 +50,10 @@ final class SimulatedShard {
     private final List<RuleVersion> versionAt = new ArrayList<>();
     private int forcedQuorums;
 
-    SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random, Runnable committed) {
+    SimulatedShard(Function<Store, Shard> open, Scheduler scheduler, SplittableRandom random) {
         this.open = open;
         this.scheduler = scheduler;
         this.random = random;
-        this.committed = committed;
         shard = open.apply(store);
     }
 
@@ -142,7 +140,6 @@ final class SimulatedShard {
         shard.begin(version, entry.clock, entry.stopwatch, forcedQuorums);
         List<byte[]> replies = entry.frames.stream().map(frame -> shard.apply(frame, true)).toList();
         shard.end();
-        committed.run();
         for (int i = 0; i < replies.size(); i++) {
             batch.get(i).reply.accept(replies.get(i));
         }

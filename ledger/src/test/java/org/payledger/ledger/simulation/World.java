@@ -1,9 +1,10 @@
 package org.payledger.ledger.simulation;
 
+import org.payledger.ledger.gateway.ShardPort.Access;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,7 +20,6 @@ import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
-import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
@@ -47,12 +47,9 @@ public final class World {
     final SlotMap genesis;
     final List<SimulatedShard> shards = new ArrayList<>();
     Weather weather = Weather.CALM;
-    Runnable onCommit = () -> {};
     SlotMap map;
     int wideParts = Integer.MAX_VALUE;
     Supplier<Gateway> sweeper = this::newGateway;
-    /** A hash of every reply and when it was sent. */
-    long trace;
 
     /** A node that takes requests. Once it has crashed, nothing that it started goes any further. */
     final class Node implements ShardPort {
@@ -64,7 +61,6 @@ public final class World {
         public CompletableFuture<byte[]> send(int shard, Access access, byte[] frame) {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             transmit(() -> shards.get(shard).receive(access, frame, answer -> {
-                trace = Hashes.mix(trace + scheduler.now() + Arrays.hashCode(answer));
                 if (answer.length <= MAX_MESSAGE_BYTES) transmit(whileAlive(() -> reply.complete(answer)));
             }));
             scheduler.after(TIMEOUT_MICROS, whileAlive(() -> {
@@ -113,8 +109,7 @@ public final class World {
         map = genesis;
         for (int i = 0; i < shardCount + spare; i++) {
             int number = i;
-            shards.add(new SimulatedShard(store -> new Shard(number, rules, genesis, store), scheduler, random,
-                    () -> onCommit.run()));
+            shards.add(new SimulatedShard(store -> new Shard(number, rules, genesis, store), scheduler, random));
         }
     }
 
