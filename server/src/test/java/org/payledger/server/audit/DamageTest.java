@@ -1,5 +1,9 @@
 package org.payledger.server.audit;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -109,26 +113,45 @@ class DamageTest {
         }
     }
 
-    /** The last row of a table, on the first shard that has any. An empty one, as of older releases' rows, gets one. */
     private Row someRowOf(Table table) {
-        List<Row> rows = new ArrayList<>();
-        for (int shard = 0; shard < Rig.SHARDS && rows.isEmpty(); shard++) {
+        return kindsOf(table).getLast();
+    }
+
+    /**
+     * A row of each kind, from the first shard that has any. Kinds differ in the first byte of the key, where that is a
+     * prefix, or of the value, where that is a tag. An empty table, as of older releases' rows, gets a row.
+     */
+    private List<Row> kindsOf(Table table) {
+        boolean prefixed = Set.of(Table.DEADLINES, Table.EXCEPTIONS, Table.REGISTERS, Table.NOTICES).contains(table);
+        boolean tagged = Set.of(Table.RESULTS, Table.STATES, Table.PAYMENT_PARTS).contains(table);
+        Map<Integer, Row> kinds = new TreeMap<>();
+        for (int shard = 0; shard < Rig.SHARDS; shard++) {
             int number = shard;
             change(1, shard, store -> store.scan(table, new byte[0], (key, value) -> {
                 // The header is written anew by every log entry.
-                if (!Arrays.equals(key, new byte[]{'h'})) rows.add(new Row(number, table, key, value));
+                if (!Arrays.equals(key, new byte[]{'h'}))
+                    kinds.putIfAbsent(prefixed ? key[0] : tagged ? (int) value[0] : 0, new Row(number, table, key, value));
                 return true;
             }));
         }
-        if (!rows.isEmpty()) return rows.getLast();
+        if (!kinds.isEmpty()) return List.copyOf(kinds.values());
         for (int node = 0; node < rig.nodes.size(); node++)
             change(node, 0, store -> store.put(table, new byte[18], new byte[1]));
-        return new Row(0, table, new byte[18], new byte[1]);
+        return List.of(new Row(0, table, new byte[18], new byte[1]));
     }
 
     @Test
-    void aRowOfAnyTableThatOneReplicaHasAlteredOrLostIsBlamedOnThatReplica() {
-        List<Row> rows = Arrays.stream(Table.values()).map(this::someRowOf).toList();
+    void aRowOfAnyKindThatOneReplicaHasAlteredOrLostIsBlamedOnThatReplica() {
+        List<List<Row>> tables = Arrays.stream(Table.values()).map(this::kindsOf).toList();
+        assertThat(tables.stream().mapToInt(List::size).sum()).isGreaterThan(Table.values().length + 5);
+        for (int turn = 0; turn < tables.stream().mapToInt(List::size).max().orElseThrow(); turn++) {
+            int kind = turn;
+            damageAndMend(tables.stream().flatMap(kinds -> kinds.stream().skip(kind).limit(1)).toList());
+        }
+    }
+
+    /** Takes at most one row of each table, so that a finding tells which was found. */
+    private void damageAndMend(List<Row> rows) {
         for (boolean lost : List.of(false, true)) {
             for (Row row : rows) {
                 byte[] altered = row.value.length == 0 ? new byte[1] : row.value.clone();
@@ -316,7 +339,7 @@ class DamageTest {
 
     /** The store has just written these files, so it has their rows in memory and would not read them. */
     @Test
-    void aFileThatRotsUnderARunningReplicaIsNamedAndStopsIt() throws IOException {
+    void aFileOfAnyKindThatRotsUnderARunningReplicaIsNamedAndStopsIt() throws IOException {
         int shard = Rig.SLOTS.shardOf(SlotMap.slotOf("c5"));
         for (int i = 0; i < 64; i++)
             submit(new Order.Payment("c5", "m", 100, 3, "USD", NONE));
@@ -324,8 +347,15 @@ class DamageTest {
             rig.nodes.get(1).stores.get(shard).checkpoint(1, directory.resolve("checkpoint")).join();
         }
         assertClean();
-        Path file = Disk.list(directory.resolve("1-" + shard)).stream()
-                .filter(any -> any.getFileName().toString().startsWith("journal")).findFirst().orElseThrow();
+        Map<String, Path> kinds = Disk.list(directory.resolve("1-" + shard)).stream()
+                .collect(Collectors.toMap(file -> file.getFileName().toString().replaceAll("[-.].*", ""), file -> file,
+                        (first, _) -> first));
+        for (Path file : kinds.values())
+            rotAndMend(shard, file);
+    }
+
+    private void rotAndMend(int shard, Path file) throws IOException {
+        rig.nodes.get(1).halted.clear();
         byte[] intact = Files.readAllBytes(file);
         byte[] rotten = intact.clone();
         rotten[5] ^= 1;

@@ -1,5 +1,7 @@
 package org.payledger.tools.everyday;
 
+import java.util.stream.Stream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -113,6 +115,33 @@ class ReconcileTest {
 
     private String until(Instant to, String... rows) throws IOException {
         return reconcile(file(rows) + " --currency NOK --from " + start + " --to " + to);
+    }
+
+    @Test
+    void everyKindOfLineIsMissedWhenItIsDamagedInAnyWay() throws IOException, InterruptedException {
+        stripe("charge.captured", "'id':'ch_#','amount':10000,'amount_captured':9000,'captured':true");
+        String refund = "'charge':'ch_#','reason':'duplicate',";
+        stripe("refund.updated", refund + "'id':'re_1','amount':300,'status':'succeeded'");
+        stripe("refund.updated", refund + "'id':'re_2','amount':500,'status':'failed'");
+        stripe("charge.dispute.closed", "'id':'du','charge':'ch_#','amount':2000,'status':'lost',"
+                + "'balance_transactions':[{'amount':-2000},{'amount':700}]");
+        List<String> right = List.of(CHARGE, "partial_capture_reversal,ch,-10.00,nok,#", "refund,re_1,-3.00,nok,#",
+                "refund,re_2,-5.00,nok,#", "refund_failure,re_2,5.00,nok,#", "dispute,du,-20.00,nok,#",
+                "dispute_reversal,du,7.00,nok,#");
+        assertThat(since(start, right.toArray(String[]::new))).isEqualTo("0");
+
+        for (String line : right) {
+            List<List<String>> damaged = new ArrayList<>(List.of(List.of(), List.of(line, line)));
+            Stream.of(line.replace(".00", ".01"), line.replace("nok", "sek"), line.replace("#", "pay_0"),
+                    line.contains("-") ? line.replace("-", "") : line.replaceFirst(",(\\d)", ",-$1"),
+                    line.replaceFirst("\\w+", "adjustment"), line.replaceFirst(",(re_|du)", ",other"))
+                    .filter(changed -> !changed.equals(line)).forEach(changed -> damaged.add(List.of(changed)));
+            for (List<String> instead : damaged) {
+                String[] report = right.stream().flatMap(row -> row.equals(line) ? instead.stream() : Stream.of(row))
+                        .toArray(String[]::new);
+                assertThat(since(start, report)).as("%s in place of %s", instead, line).startsWith("4; ");
+            }
+        }
     }
 
     @Test
