@@ -82,6 +82,11 @@ after a stop of eight days. Comparing `expires` with the date would have refused
 `expires` is in lagging time. So each change of the lag by over a second is now one row, and a capture compares the date with `expires` plus
 the lag when the hold was placed. If the lag has shrunk since, the date was wrong then, and the smaller lag counts.
 
+**A capture dated after its hold.** About one seed of whole nodes in 3,000 had a capture stamped a millisecond or two after `expires`. An election
+had put the hold's release off, and the new leader's date was a little behind ledger time, which looked like clocks that had come back. Within a
+second of ledger time, the later of the two now counts. Clocks that are wrongly set further back cannot be told from a jump that has ended, so the
+model is told when a run may do that.
+
 ## Facts under a key that was used again
 
 A fact that named an expired key went to whatever payment held the key now. A Stripe charge with no file even displaced the new

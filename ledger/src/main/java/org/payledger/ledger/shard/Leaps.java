@@ -78,7 +78,9 @@ final class Leaps {
 
     /** Whether the date has reached a deadline that was set in ledger time, which may have lagged even then. */
     boolean dateHasReached(long deadline, long setAt) {
-        return deadline + Math.min(lagAt(setAt), lagMicros()) <= dateMicros;
+        // A date that is only a little behind ledger time is skew between clocks, and not the end of a jump.
+        long date = header.clock - dateMicros <= TOLERANCE_MICROS ? Math.max(header.clock, dateMicros) : dateMicros;
+        return deadline + Math.min(lagAt(setAt), lagMicros()) <= date;
     }
 
     /** How far ledger time is behind a date that it does not follow, or 0. */

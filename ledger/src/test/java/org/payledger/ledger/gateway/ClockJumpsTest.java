@@ -167,6 +167,15 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
+    void aClockThatIsSlightlyBehindDatesNoCaptureAfterItsHoldsExpiry() {
+        Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
+        stopFor(60_000_000);
+        sweepAfter(528_200_000);
+        world.setDate(0, -800_000);
+        assertThatThrownBy(() -> submit(key, capture)).isInstanceOf(Unavailable.class);
+    }
+
+    @Test
     void aDateOverAWeekAheadIsIgnoredUntilAnOperatorMovesTheTime() {
         sweepAfter(0);
         long stopped = applied(order).time();

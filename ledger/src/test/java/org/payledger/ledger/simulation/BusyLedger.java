@@ -1,25 +1,24 @@
 package org.payledger.ledger.simulation;
 
-import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.model.Leg;
-import org.payledger.ledger.model.Recorded;
 import java.util.ArrayList;
-import org.payledger.ledger.model.Outcome;
-import org.payledger.ledger.model.AccountDefinition;
 import java.util.List;
-import org.payledger.ledger.gateway.Gateway;
-import org.payledger.ledger.model.Cause;
-import org.payledger.ledger.model.Fact;
 import java.util.SplittableRandom;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Leg;
+import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
-import org.payledger.ledger.model.Metadata;
-import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
-
-import org.payledger.ledger.gateway.Janitor;
-import org.payledger.ledger.model.Charge;
+import org.payledger.ledger.model.TransactionId;
 
 /**
  * Fills shards' logs with every kind of command, under faults, for tests that apply those logs again. It judges no answer:

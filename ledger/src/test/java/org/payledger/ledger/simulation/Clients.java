@@ -1,6 +1,5 @@
 package org.payledger.ledger.simulation;
 
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,5 @@
 package org.payledger.ledger.simulation;
 
-import org.payledger.ledger.shard.RowKeys;
-
-import org.payledger.ledger.store.StoreReader.RowVisitor;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -18,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.shard.Prefetcher;
+import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.StoreReader.RowVisitor;
 import org.payledger.ledger.store.Table;
 
 /** Simulated logs are applied by a replica that has nothing in memory when an entry begins, but what it has fetched. */

@@ -1,7 +1,5 @@
 package org.payledger.ledger.simulation;
 
-import org.payledger.ledger.gateway.ShardPort.Access;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -17,6 +15,7 @@ import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;

@@ -1,9 +1,5 @@
 package org.payledger.server.audit;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,11 +11,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,7 +129,8 @@ class DamageTest {
             change(1, shard, store -> store.scan(table, new byte[0], (key, value) -> {
                 // The header is written anew by every log entry.
                 if (!Arrays.equals(key, new byte[]{'h'}))
-                    kinds.putIfAbsent(prefixed ? key[0] : tagged ? (int) value[0] : 0, new Row(number, table, key, value));
+                    kinds.putIfAbsent(prefixed ? key[0] : tagged ? (int) value[0] : 0,
+                            new Row(number, table, key, value));
                 return true;
             }));
         }

@@ -124,11 +124,11 @@ final class BareShards implements SimulatedLedger {
         }
     }
 
-    static Rules rulesOf(LedgerRules rules, Duration allowance) {
+    static Rules rulesOf(LedgerRules rules, Duration allowance, boolean clocksGoBack) {
         LongFunction<Duration> time = micros -> Collections
                 .min(List.of(Duration.of(micros, ChronoUnit.MICROS), LONGEST_SETTING));
         return new Rules(time.apply(rules.windowMicros()), time.apply(rules.retentionMicros()),
-                time.apply(rules.pendingMicros()), allowance);
+                time.apply(rules.pendingMicros()), allowance, clocksGoBack);
     }
 
     Gateway anyGateway() {
@@ -198,7 +198,7 @@ final class BareShards implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return rulesOf(plan.rules(), plan.allowance());
+        return rulesOf(plan.rules(), plan.allowance(), plan.theme() == BarePlan.Theme.DATES_JUMP);
     }
 
     @Override

@@ -39,7 +39,8 @@ record WholeNodes(Cluster cluster) implements SimulatedLedger {
 
     @Override
     public Rules rules() {
-        return BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance());
+        return BareShards.rulesOf(cluster.map().rules(), Rules.DEFAULTS.allowance(),
+                cluster.plan.faults().stream().anyMatch(fault -> fault.name().contains("CLOCK")));
     }
 
     @Override

@@ -32,7 +32,7 @@ final class EndingCheck {
     EndingCheck(Journal journal, Lapses lapses, Outcomes outcomes, Findings findings) {
         this.lapses = lapses;
         this.findings = findings;
-        jumps = new Jumps(journal);
+        jumps = new Jumps(journal, outcomes.rules);
         for (Commit commit : journal.commits()) {
             String hold = Books.endedHold(commit);
             if (hold != null) holdEnded(commit, outcomes.byTransaction().get(hold));
