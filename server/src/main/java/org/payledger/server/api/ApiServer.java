@@ -50,10 +50,10 @@ public final class ApiServer implements AutoCloseable {
     private final HttpServer server;
     private final Future<?> sampler;
 
-    private ApiServer(Options options, Routes routes) {
+    private ApiServer(Options options, Routes routes) throws IOException {
         Map<EventLoop, Gateway> made = new ConcurrentHashMap<>();
         Function<EventLoop, Gateway> gateways = loop -> made.computeIfAbsent(loop, options.gateways());
-        EventLoop background = options.listener().workers().next();
+        EventLoop background = options.listener().loops().next();
         traffic = new Traffic(options.registry());
         keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), NettyLoop.of(background),
                 gateways.apply(background),
@@ -79,7 +79,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /** Adds the ledger's endpoints to the routes given, and listens. */
-    public static ApiServer start(Options options, Routes routes) {
+    public static ApiServer start(Options options, Routes routes) throws IOException {
         return new ApiServer(options, routes);
     }
 

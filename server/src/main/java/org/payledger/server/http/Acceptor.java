@@ -1,22 +1,66 @@
 package org.payledger.server.http;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.nio.NioIoOps;
+import io.netty.channel.nio.NioSelectableChannelIoHandle;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Counts connections as they are accepted, which is when they take a file descriptor. Over the limit, each new one
- * makes its loop close another. If the loops fall behind with that, callers wait in the kernel's backlog.
+ * Accepts connections, and counts them from then on, since that is when they take a file descriptor. Over the limit, each
+ * new one makes its loop close another. If the loops fall behind with that, callers wait in the kernel's backlog.
  */
-final class Acceptor extends ChannelInboundHandlerAdapter {
+final class Acceptor extends NioSelectableChannelIoHandle<ServerSocketChannel> {
+    private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+    private static final int BACKLOG = 4096;
+    private static final int ACCEPTS_PER_POLL = 64;
+
+    private final ServerSocketChannel socket;
+    private final IoEventLoop eventLoop;
+    private final IoRegistration registration;
+    private final Consumer<SocketChannel> taker;
     private final int limit;
     private final int ceiling;
     private final AtomicInteger open = new AtomicInteger();
 
-    Acceptor(int limit) {
+    /**
+     * It accepts nothing until {@link #listen} is called.
+     *
+     * @param taker must see that {@link #closedOne} is called for each connection
+     */
+    Acceptor(ServerSocketChannel socket, IoEventLoop eventLoop, int limit, Consumer<SocketChannel> taker) {
+        super(socket);
+        this.socket = socket;
+        this.eventLoop = eventLoop;
         this.limit = limit;
+        this.taker = taker;
         ceiling = limit + Math.ceilDiv(limit, 16);
+        registration = eventLoop.register(this).syncUninterruptibly().getNow();
+    }
+
+    static ServerSocketChannel bind(InetSocketAddress address) throws IOException {
+        ServerSocketChannel socket = ServerSocketChannel.open();
+        try {
+            socket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, BACKLOG).configureBlocking(false);
+            return socket;
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    InetSocketAddress address() {
+        return (InetSocketAddress) socket.socket().getLocalSocketAddress();
     }
 
     int open() {
@@ -27,16 +71,36 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         return open.get() > limit;
     }
 
+    /** Any thread may call this and the next two. */
+    void listen() {
+        eventLoop.execute(() -> registration.submit(NioIoOps.ACCEPT));
+    }
+
+    void closedOne() {
+        if (open.decrementAndGet() == ceiling - 1 && socket.isOpen()) listen();
+    }
+
+    void stop() {
+        eventLoop.submit(() -> {
+            registration.cancel();
+            socket.close();
+            return true;
+        }).awaitUninterruptibly();
+    }
+
     @Override
-    public void channelRead(ChannelHandlerContext context, Object accepted) {
-        Channel socket = context.channel();
-        if (open.incrementAndGet() >= ceiling) socket.config().setAutoRead(false);
-        context.fireChannelRead(accepted);
-        // Only now has the connection a loop, on which its listeners run.
-        ((Channel) accepted).closeFuture().addListener(_ -> {
-            if (open.decrementAndGet() == ceiling - 1 && socket.isOpen()) {
-                socket.eventLoop().execute(() -> socket.config().setAutoRead(open.get() < ceiling));
+    protected void handle(ServerSocketChannel server, SelectionKey key) {
+        try {
+            SocketChannel accepted;
+            for (int i = 0; i < ACCEPTS_PER_POLL && open.get() < ceiling && (accepted = server.accept()) != null; i++) {
+                open.incrementAndGet();
+                taker.accept(accepted);
             }
-        });
+            if (open.get() >= ceiling) registration.submit(NioIoOps.NONE);
+        } catch (IOException e) {
+            LOG.warn("Accepting no connections for a second: {}", e.toString());
+            registration.submit(NioIoOps.NONE);
+            eventLoop.schedule(this::listen, 1, TimeUnit.SECONDS);
+        }
     }
 }

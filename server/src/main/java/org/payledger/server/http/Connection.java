@@ -1,23 +1,16 @@
 package org.payledger.server.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.SocketChannel;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One client's connection. Its {@link Intake} parses one request ahead, and it puts that in line. Requests that have started run side by
  * side, and their answers leave in order. Nothing more is parsed while the caller leaves an answer unread.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+final class Connection implements Transport.Receiver {
     /** Refusals are made in advance, since under overload they outnumber the other answers. */
     private static final Response BUSY = Problem
             .overloaded("this node is taking requests faster than it can answer them")
@@ -33,12 +26,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private record Backlog(Object caller) {}
 
     final Loop loop;
-    private final SocketChannel channel;
+    private final Transport transport;
     private final Outbox outbox;
     private final Intake intake;
     private Guard.@Nullable Credential credential;
     private boolean known;
-    private boolean reading = true;
     private boolean inputEnded;
     private boolean lingering;
     private boolean ready;
@@ -47,17 +39,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private long heldBytes;
     private long holdingSinceNanos;
 
-    Connection(SocketChannel channel, Loop loop, Router router) {
-        this.channel = channel;
+    Connection(Transport transport, Loop loop, Router router) {
+        this.transport = transport;
         this.loop = loop;
-        outbox = new Outbox(channel, this);
+        outbox = new Outbox(transport, this);
         intake = new Intake(this, outbox, router);
+    }
+
+    void open() {
+        loop.occupancy().add(this);
+        transport.open(this);
     }
 
     /** Refuses the next request, and closes after it. */
     void turnAway(Problem reason) {
         intake.turnAway(reason);
-        channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
+        loop.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
     }
 
     void closeAfterNext() {
@@ -74,8 +71,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void close() {
-        channel.close();
-        forget();
+        transport.close();
     }
 
     void closeIfStalled(Limits limits, long nowNanos) {
@@ -253,13 +249,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             intake.refuseUnfinished();
             if (outbox.isEmpty()) close();
         } else if (!inputEnded) {
-            read(intake.wantsBytes());
+            transport.setReading(intake.wantsBytes());
         }
-    }
-
-    private void read(boolean wanted) {
-        if (reading != wanted) channel.config().setAutoRead(wanted);
-        reading = wanted;
     }
 
     /** Closing with unread input would reset the connection and could destroy the answer, so it then waits a little. */
@@ -269,43 +260,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else if (!lingering) {
             lingering = true;
             intake.discard();
-            read(true);
-            channel.shutdownOutput();
-            channel.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
+            transport.setReading(true);
+            transport.endOutput();
+            loop.eventLoop().schedule(this::close, LINGER_SECONDS, TimeUnit.SECONDS);
         }
     }
 
     private void count() {
-        long holds = intake.isOpen() ? intake.heldBytes() + outbox.heldBytes() : 0;
+        long holds = intake.isOpen() ? transport.heldBytes() + intake.heldBytes() + outbox.heldBytes() : 0;
         long change = holds - heldBytes;
         if (heldBytes == 0 && holds > 0) holdingSinceNanos = loop.nowNanos();
         heldBytes = holds;
         if (change != 0) loop.hold(change);
     }
 
-    private void forget() {
-        if (!intake.isOpen()) return;
-        intake.close();
-        outbox.discard();
-        loop.occupancy().remove(this);
-        count();
-    }
-
     @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-        intake.open();
-        loop.occupancy().add(this);
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf bytes = (ByteBuf) message;
-        int size = bytes.readableBytes();
-        boolean wanted = intake.isOpen() && !lingering;
+    public void received(ByteBuffer bytes) {
+        if (lingering) return;
+        int size = bytes.remaining();
         loop.readClock();
-        if (wanted) intake.add(bytes);
-        bytes.release();
-        if (!wanted) return;
+        intake.add(bytes);
         if (known && !ready && loop.mayParseAtOnce(size)) {
             takeNext();
         } else {
@@ -315,21 +289,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (!(event instanceof ChannelInputShutdownEvent)) return;
+    public void inputEnded() {
         inputEnded = true;
         intake.lookAgain();
         proceedSoon();
     }
 
     @Override
-    public void handlerRemoved(ChannelHandlerContext context) {
-        forget();
+    public void drained() {
+        outbox.drained();
+        proceedSoon();
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-        close();
+    public void closed() {
+        intake.close();
+        outbox.discard();
+        loop.occupancy().remove(this);
+        count();
     }
 }

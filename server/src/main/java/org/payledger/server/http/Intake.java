@@ -1,7 +1,7 @@
 package org.payledger.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class Intake implements RequestReader.Sink {
     /** The whole request that has yet to start. */
     private @Nullable Exchange waiting;
     private @Nullable Problem turnedAway;
-    private boolean open;
+    private boolean open = true;
     private boolean everRequested;
     private boolean lastRequestSeen;
     private boolean closeAfterNext;
@@ -38,15 +38,11 @@ final class Intake implements RequestReader.Sink {
         this.router = router;
     }
 
-    void open() {
-        open = true;
-    }
-
     boolean isOpen() {
         return open;
     }
 
-    void add(ByteBuf bytes) {
+    void add(ByteBuffer bytes) {
         if (everRequested && !reader.isMidRequest()) starvedNanos = connection.loop.nowNanos();
         reader.add(bytes);
     }

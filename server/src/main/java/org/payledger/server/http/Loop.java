@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -13,7 +14,7 @@ import org.payledger.ledger.gateway.Gateway;
 /**
  * What the connections of one event loop share. Parsing, starting and answering are done in <b>turns</b>, each a few
  * milliseconds at most, between which the event loop polls and does its other work. While nothing waits for a turn, a
- * small request starts as soon as it is read, when all that it touches is in the cache. Only that loop changes this.
+ * request starts as soon as it is read, when all that it touches is in the cache. Only that loop changes this.
  */
 final class Loop {
     private static final long KNOWN_SLICE_NANOS = MICROSECONDS.toNanos(1000);
@@ -22,14 +23,14 @@ final class Loop {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
     /** One turn in this many serves every lane, whatever is left of more urgent work. */
     private static final int TURNS_PER_CHANCE = 8;
-    /** The largest read that may be parsed at once, and how much may be between two turns. */
-    private static final int SMALL_READ_BYTES = 4 << 10;
+    /** How much may be parsed between two turns. */
     private static final int AT_ONCE_BYTES = 256 << 10;
     private static final Lane[] LANES = Lane.values();
 
-    private final EventLoop eventLoop;
+    private final IoEventLoop eventLoop;
     private final Gateway gateway;
     private final Guard guard;
+    private final ByteBuffer input = ByteBuffer.allocateDirect(Socket.READ_BYTES);
     private final AnswerWriter writer = new AnswerWriter();
     private final Occupancy occupancy;
     private final Admission[] lanes;
@@ -46,7 +47,7 @@ final class Loop {
     private long nowNanos = turnedNanos;
     private int parsedAtOnce;
 
-    Loop(EventLoop eventLoop, Gateway gateway, Guard guard, long memoryBytes, int roomBytes) {
+    Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, long memoryBytes, int roomBytes) {
         this.guard = guard;
         this.eventLoop = eventLoop;
         this.gateway = gateway;
@@ -56,7 +57,7 @@ final class Loop {
                 .toArray(Admission[]::new);
     }
 
-    EventLoop eventLoop() {
+    IoEventLoop eventLoop() {
         return eventLoop;
     }
 
@@ -76,6 +77,11 @@ final class Loop {
         return guard;
     }
 
+    /** What every socket reads into. */
+    ByteBuffer input() {
+        return input;
+    }
+
     AnswerWriter writer() {
         return writer;
     }
@@ -92,7 +98,7 @@ final class Loop {
 
     /** Whether so many bytes from a socket may be parsed before the next turn, which then cannot be far off. */
     boolean mayParseAtOnce(int bytes) {
-        if (bytes > SMALL_READ_BYTES || parsedAtOnce > AT_ONCE_BYTES) return false;
+        if (parsedAtOnce > AT_ONCE_BYTES) return false;
         parsedAtOnce += bytes;
         return true;
     }

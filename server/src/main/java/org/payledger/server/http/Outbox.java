@@ -1,9 +1,8 @@
 package org.payledger.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,9 @@ final class Outbox {
     /** A chunk's size is written last, so it always takes eight hex digits. */
     private static final int CHUNK_HEAD_BYTES = 10;
     private static final int NO_CHUNK = -1;
+    private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
-    private final Channel channel;
+    private final Transport transport;
     private final Connection connection;
     private @Nullable Exchange first;
     private @Nullable Exchange last;
@@ -35,8 +35,8 @@ final class Outbox {
     private boolean streaming;
     private boolean ended;
 
-    Outbox(Channel channel, Connection connection) {
-        this.channel = channel;
+    Outbox(Transport transport, Connection connection) {
+        this.transport = transport;
         this.connection = connection;
     }
 
@@ -81,7 +81,11 @@ final class Outbox {
     void endStream() {
         if (!streaming || ended) return;
         ended = true;
-        flush(ByteBufUtil.writeAscii(channel.alloc(), "0\r\n\r\n"));
+        flush(reserve(LAST_CHUNK.length).writeBytes(LAST_CHUNK));
+    }
+
+    void drained() {
+        writingBytes = 0;
     }
 
     /** Whether the caller has yet to take the last write. */
@@ -152,7 +156,7 @@ final class Outbox {
     }
 
     private ByteBuf reserve(int bytes) {
-        if (next == null) next = channel.alloc().ioBuffer(bytes);
+        if (next == null) next = ByteBufAllocator.DEFAULT.directBuffer(bytes);
         return next;
     }
 
@@ -168,13 +172,7 @@ final class Outbox {
         next = null;
         nextBytes = 0;
         wroteNanos = connection.loop.nowNanos();
-        ChannelFuture write = channel.writeAndFlush(out);
-        if (write.isSuccess()) return;
         writingBytes = bytes;
-        write.addListener(_ -> {
-            writingBytes = 0;
-            if (!write.isSuccess()) channel.close();
-            connection.proceedSoon();
-        });
+        if (transport.write(out)) writingBytes = 0;
     }
 }

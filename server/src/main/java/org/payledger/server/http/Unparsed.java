@@ -1,6 +1,6 @@
 package org.payledger.server.http;
 
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -16,10 +16,10 @@ abstract class Unparsed {
     int searched;
     int end;
 
-    final void add(ByteBuf more) {
-        int length = more.readableBytes();
+    final void add(ByteBuffer more) {
+        int length = more.remaining();
         reserve(length);
-        more.getBytes(more.readerIndex(), bytes, end, length);
+        more.get(bytes, end, length);
         end += length;
     }
 

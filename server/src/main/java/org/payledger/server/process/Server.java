@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -134,8 +133,8 @@ public final class Server implements AutoCloseable {
         warmUp.run(Neighbourhood.worthWarmingUp(isNew && maps.current().members().size() > 1,
                 () -> Neighbourhood.survey(maps.current().neighboursOf(config.node()), census)));
 
-        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(), loops.forCallers(),
-                NioServerSocketChannel.class, certificates.clients(), Limits.DEFAULT);
+        var listener = new HttpServer.Listener(config.httpListen().resolve(), loops.forCallers(),
+                certificates.clients(), Limits.DEFAULT);
         var balancers = Balancers.of(registry);
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 () -> balancers.checked(isHealthy()), registry, clusterTime, config.apiKeyHash(),

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -44,15 +45,17 @@ public final class TestNode implements AutoCloseable {
 
     public TestNode(MemoryLedger ledger, Path directory, Routes routes) {
         this.routes = routes;
-        server = ApiServer.start(new ApiServer.Options(
-                new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops.forCallers(),
-                        loops.forCallers(),
-                        NioServerSocketChannel.class, null, Limits.DEFAULT),
-                ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-                InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"),
-                ledger.shards(),
-                () -> CompletableFuture.completedFuture(TROUBLE)),
-                routes);
+        try {
+            server = ApiServer.start(new ApiServer.Options(
+                    new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops.forCallers(), null,
+                            Limits.DEFAULT),
+                    ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                    InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"), ledger.shards(),
+                    () -> CompletableFuture.completedFuture(TROUBLE)),
+                    routes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         wire = new Wire(server.address());
     }
 

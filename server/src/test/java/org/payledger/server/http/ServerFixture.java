@@ -6,7 +6,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -53,12 +54,15 @@ abstract class ServerFixture {
                 .post("/slow", Permission.WRITE, this::hold)
                 .list("/page", this::hold);
         Map<String, Permission> keys = Map.of("reader", Permission.READ, "admin", Permission.ADMIN);
-        HttpServer server = new HttpServer(
-                new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, loops,
-                        NioServerSocketChannel.class, null, limits),
-                routes, new MemoryLedger(1)::gateway, key -> keys.getOrDefault(key, Permission.PUBLIC), registry);
-        servers.add(server);
-        return server;
+        try {
+            servers.add(new HttpServer(
+                    new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, null,
+                            limits),
+                    routes, new MemoryLedger(1)::gateway, key -> keys.getOrDefault(key, Permission.PUBLIC), registry));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return servers.getLast();
     }
 
     private CompletableFuture<Response> hold(Request request) {
