@@ -13,6 +13,7 @@ import org.payledger.server.http.Routes;
 /** Account creation and the keyed requests, singly and in batches. Both ways share one path. */
 final class WriteRoutes {
     private static final String ACCOUNTS = "/v1/accounts";
+    private static final String PAYMENTS = Orders.PAYMENT.path();
     private static final String HOLDS = "/v1/holds/";
     private static final List<Orders> ORDERS = List.of(Orders.values());
 
@@ -45,7 +46,7 @@ final class WriteRoutes {
 
     private void item(Object element, Answers answers, int item) {
         Fields fields = Fields.item(element, "each of 'requests'").only("path", "key", "body");
-        String path = fields.string("path");
+        String path = fields.is("path", PAYMENTS) ? PAYMENTS : fields.string("path");
         if (path.equals(ACCOUNTS)) {
             createAccount(fields.object("body"), answers, item);
             return;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Fields;
+import org.payledger.server.http.Lane;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 import org.payledger.server.http.Query;
@@ -43,7 +44,7 @@ public final class CutRoutes {
 
     public void addTo(Routes routes) {
         routes.post(PATH, Permission.ADMIN, this::cut);
-        routes.get(PATH + "/{id}", Permission.ADMIN, this::read);
+        routes.get(PATH + "/{id}", Permission.ADMIN, _ -> Lane.BACKUPS, this::read);
         routes.delete(PATH + "/{id}", Permission.ADMIN, request -> {
             cuts.release(request.parameter());
             return Response.of(200, Map.of()).now();

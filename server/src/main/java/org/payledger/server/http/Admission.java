@@ -9,17 +9,16 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room. It waits for that in
- * order, for up to two seconds, unless its caller floods the lane.</b>
+ * The admission rule, for one lane of one event loop: <b>a request starts when the lane has room, and is refused after
+ * waiting two seconds for that, or 300 ms if its caller floods the lane.</b>
  *
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
  * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns.
  *
- * <p>A caller floods the lane once its line has been long for a second. Its newest requests then go first, since
- * their senders are surely still there, and those that have waited half a second are refused. A burst or a
- * failover ends before that, and a caller that waits for its answers never makes a long line, so refusals do not add
- * retries to them. Waiting costs nothing, so it also slows a flood to a rate at which refusing is cheap. Nothing here
- * remembers an overload once it has passed.
+ * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has had a refusal, and until
+ * it is short again. Its newest requests then go first, since their senders are surely still there. A burst or a failover
+ * ends before that, so refusals do not add retries to them. Waiting costs nothing, so it also slows a flood to a rate at
+ * which refusing is cheap. Nothing here remembers an overload once it has passed.
  */
 final class Admission {
     /** A request in line. */
@@ -34,20 +33,20 @@ final class Admission {
     }
 
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
-    private static final long FLOOD_AFTER_NANOS = MILLISECONDS.toNanos(1000);
-    private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(500);
+    private static final long FLOOD_AFTER_NANOS = MILLISECONDS.toNanos(750);
+    private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(300);
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
+    /** A line is long when it has more requests than this, and the oldest has waited longer than that. */
     private static final int LONG_LINE = 64;
+    private static final long LONG_WAIT_NANOS = MILLISECONDS.toNanos(250);
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
     /**
-     * A lane of writes may spend one part in this many of the time on refusals, and any other a quarter of that. They get
-     * no spare time, since the compiler and the store's workers need it to make the node fast again.
+     * A lane of writes may spend one part in this many of the time on refusals, and any other a quarter of that. So
+     * retries cannot keep a node below four fifths of its peak. They get no spare time, since the compiler and the store's workers need it to make the node fast again.
      */
-    private static final int REFUSING_SHARE = 8;
-    private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(4);
-    /** A paced lane rests for this many times as long as it worked, up to a limit. */
-    private static final int REST_PER_WORK = 4;
-    private static final long LONGEST_REST_NANOS = MILLISECONDS.toNanos(200);
+    private static final int REFUSING_SHARE = 6;
+    private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(10);
     /** What a lane finishes within the horizon when it serves a few dozen small requests a second. */
     private static final int BUSY_BYTES = 16 << 10;
     /** A caller's turn ends once it has started this cost, on one connection or on many. */
@@ -59,7 +58,7 @@ final class Admission {
     private static final class Line {
         final Object caller;
         final ArrayDeque<Ticket> tickets = new ArrayDeque<>();
-        /** When it last was short. */
+        /** When it last was short, in {@link #servingNanos}. */
         long shortNanos;
 
         Line(Object caller) {
@@ -78,9 +77,11 @@ final class Admission {
     private long startedInTurn;
     private double finishedLately;
     private long nowNanos;
+    private long servedNanos;
+    /** A clock that stands still while the lane finishes nothing, since a line that grows then is no flood. */
+    private long servingNanos;
     private long refusingNanos;
     private boolean paced;
-    private long startedNanos;
     private long restedNanos;
 
     /** @param stopwatch times the slices of a turn */
@@ -94,9 +95,10 @@ final class Admission {
     /** Begins a turn, which comes this long after the last one. */
     void advance(long elapsedNanos) {
         nowNanos += elapsedNanos;
+        if (nowNanos - servedNanos < STALL_NANOS) servingNanos += elapsedNanos;
         long share = elapsedNanos / (lane.grows ? REFUSING_SHARE : 4 * REFUSING_SHARE);
         refusingNanos = Math.clamp(refusingNanos + share, -MOST_REFUSING_NANOS, MOST_REFUSING_NANOS);
-        finishedLately *= Math.exp(-elapsedNanos / HORIZON_NANOS);
+        if (finishedLately >= 1) finishedLately *= Math.exp(-elapsedNanos / HORIZON_NANOS);
     }
 
     /** Puts a request in line behind those of an equal {@code caller}. */
@@ -108,7 +110,7 @@ final class Admission {
             lines.put(caller, line);
             turns.add(line);
         }
-        if (line.tickets.size() <= LONG_LINE) line.shortNanos = nowNanos;
+        if (!isLong(line)) line.shortNanos = servingNanos;
         line.tickets.add(new Ticket(waiter, nowNanos));
     }
 
@@ -120,14 +122,17 @@ final class Admission {
         return finishedLately > BUSY_BYTES;
     }
 
-    /** While it is paced, a lane runs one request at a time, and rests after each. */
+    /** While it is paced, a lane rests after each answer for as long as {@link Lane#restNanos} says. */
     void pace(boolean paced) {
         this.paced = paced;
     }
 
+    boolean isPaced() {
+        return paced;
+    }
+
     boolean hasRoom() {
-        if (paced) return underWay == 0 && nowNanos >= restedNanos;
-        return underWay < Math.clamp((long) finishedLately, leastRoom, mostRoom);
+        return (!paced || nowNanos >= restedNanos) && underWay < Math.clamp((long) finishedLately, leastRoom, mostRoom);
     }
 
     /** May be stale when read from another thread. */
@@ -136,16 +141,17 @@ final class Admission {
     }
 
     void started(int cost) {
-        startedNanos = nowNanos;
         underWay += cost;
         startedInTurn += cost;
     }
 
     /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
-    void finished(int cost, boolean served) {
+    void finished(int cost, int answerBytes, boolean served) {
         underWay -= cost;
-        restedNanos = nowNanos + Math.min(LONGEST_REST_NANOS, REST_PER_WORK * (nowNanos - startedNanos));
-        if (served) finishedLately += cost;
+        if (paced) restedNanos = Math.max(restedNanos, nowNanos) + lane.restNanos(answerBytes);
+        if (!served) return;
+        finishedLately += cost;
+        servedNanos = nowNanos;
     }
 
     /** Starts what fits in the room and in the lane's slice of a turn, and returns whether more would fit in the room. */
@@ -168,6 +174,7 @@ final class Admission {
         for (Line line : List.copyOf(turns)) {
             while (refusingNanos > 0 && !line.tickets.isEmpty()
                     && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
+                line.shortNanos = Math.min(line.shortNanos, servingNanos - FLOOD_AFTER_NANOS);
                 long begun = stopwatch.getAsLong();
                 Waiter stale = line.tickets.removeFirst().waiter;
                 if (stale.isWaiting()) stale.refuse();
@@ -180,8 +187,12 @@ final class Admission {
         }
     }
 
+    private boolean isLong(Line line) {
+        return line.tickets.size() > LONG_LINE && waited(line) > LONG_WAIT_NANOS;
+    }
+
     private boolean floods(Line line) {
-        return line.tickets.size() > LONG_LINE && nowNanos - line.shortNanos >= FLOOD_AFTER_NANOS;
+        return line.tickets.size() > LONG_LINE && servingNanos - line.shortNanos >= FLOOD_AFTER_NANOS;
     }
 
     private long waited(Line line) {

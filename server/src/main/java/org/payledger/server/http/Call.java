@@ -33,9 +33,10 @@ final class Call implements Head {
         Fields line = parse(bytes, from, length, exchange);
         exchange.callId = line.integer("id", 0, Checks.MAX_AMOUNT);
         line.only(FIELDS);
-        if (line.has("method")) {
+        if (line.is("method", "GET")) {
+            method = HttpMethod.GET;
+        } else if (line.has("method")) {
             method = switch (line.string("method")) {
-                case "GET" -> HttpMethod.GET;
                 case "POST" -> HttpMethod.POST;
                 case "DELETE" -> HttpMethod.DELETE;
                 default -> throw line.invalid("method", "must be GET, POST or DELETE");

@@ -146,6 +146,8 @@ final class Connection implements Transport.Receiver {
                 break;
             }
         }
+        // Writing is most of what refusals cost, so it is done in their share of the time.
+        if (!admitted) send();
         settle();
     }
 
@@ -206,26 +208,28 @@ final class Connection implements Transport.Receiver {
     /** Takes the answer to a request that was started. */
     void finish(Exchange exchange, Response response) {
         underWayBytes -= exchange.cost;
-        loop.admission(exchange.lane).finished(exchange.cost, !Problem.isRetryable(response.status()));
         if (response.status() < 300 && exchange.lane == Lane.NOTIFICATIONS) recognize();
-        answer(exchange, response);
+        int bytes = answer(exchange, response);
+        loop.admission(exchange.lane).finished(exchange.cost, bytes, !Problem.isRetryable(response.status()));
+        if (response.status() < 300 && !exchange.lane.grows && !exchange.lane.hasPages()) lastReadBytes = bytes;
         loop.wake();
     }
 
-    void answer(Exchange exchange, Response response) {
+    /** Returns the size of the answer's body. */
+    int answer(Exchange exchange, Response response) {
         AnswerWriter writer = loop.writer();
         int status = writer.load(exchange, response);
-        if (status < 300 && exchange.cost > 0 && !exchange.lane.grows && !exchange.lane.hasPages()) {
-            lastReadBytes = writer.bodyLength();
-        }
+        int bytes = writer.bodyLength();
         exchange.answered = true;
         exchange.release();
         exchange.endpoint.record(status, loop.readClock() - exchange.startNanos());
         intake.answered(exchange);
-        if (!intake.isOpen()) return;
-        outbox.answer(exchange, writer);
-        proceedSoon();
-        count();
+        if (intake.isOpen()) {
+            outbox.answer(exchange, writer);
+            proceedSoon();
+            count();
+        }
+        return bytes;
     }
 
     void proceedSoon() {

@@ -118,6 +118,11 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
+    public boolean isPaced() {
+        return connection.loop.admission(lane).isPaced();
+    }
+
+    @Override
     public long startNanos() {
         return startNanos;
     }
@@ -166,7 +171,7 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
         cost = OVERHEAD_BYTES + head().size() + BODY_WEIGHT * bodyLength + switch (lane) {
             case WRITES, NOTIFICATIONS -> 0;
             case READS, OPERATIONS, PUBLIC -> lastReadBytes;
-            case LISTS, SCANS -> PAGE_BYTES;
+            case LISTS, SCANS, BACKUPS -> PAGE_BYTES;
         };
         return cost;
     }

@@ -17,7 +17,7 @@ public final class Fields {
 
     private final JsonText text;
     private final int object;
-    private String prefix = "";
+    private String parent = "";
 
     private Fields(JsonText text, int object) {
         this.text = text;
@@ -45,12 +45,10 @@ public final class Fields {
     /** Refuses unknown and repeated fields. Call it first, so that a misspelt field is not reported as missing. */
     public Fields only(String... known) {
         long seen = 0;
+        int index = -1;
         for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
-            int index = 0;
-            while (index < known.length && !text.is(name, known[index])) {
-                index++;
-            }
-            if (index == known.length) throw Problem.invalid("unknown field " + Problem.quote(prefix + name(name)));
+            index = indexOf(name, known, index + 1);
+            if (index < 0) throw Problem.invalid("unknown field " + quote(name(name)));
             if ((seen & 1L << index) != 0) throw invalid(known[index], "is repeated");
             seen |= 1L << index;
         }
@@ -59,7 +57,7 @@ public final class Fields {
 
     /** Names this object's fields in errors as parts of {@code parent}. */
     public Fields within(String parent) {
-        prefix = parent + ".";
+        this.parent = parent;
         return this;
     }
 
@@ -74,6 +72,12 @@ public final class Fields {
 
     public boolean has(String name) {
         return find(name) != ABSENT;
+    }
+
+    /** Whether a field is this very string. */
+    public boolean is(String name, String string) {
+        int value = find(name);
+        return value != ABSENT && text.is(value, string);
     }
 
     public String string(String name) {
@@ -96,7 +100,7 @@ public final class Fields {
 
     public long integer(String name, long min, long max) {
         int value = require(name);
-        if (text.kind(value) == Kind.INTEGER) {
+        if (text.isOf(value, Kind.INTEGER)) {
             long number = text.integer(value);
             if (number >= min && number <= max) return number;
         }
@@ -133,7 +137,16 @@ public final class Fields {
 
     /** A refusal that names a field of this object. */
     public Problem invalid(String name, String complaint) {
-        return Problem.invalid(Problem.quote(prefix + name) + " " + complaint);
+        return Problem.invalid(quote(name) + " " + complaint);
+    }
+
+    /** Callers mostly send fields in the order of the docs, so the search starts at the likeliest. */
+    private int indexOf(int name, String[] known, int likeliest) {
+        for (int i = likeliest; i < likeliest + known.length; i++) {
+            int index = i < known.length ? i : i - known.length;
+            if (text.is(name, known[index])) return index;
+        }
+        return -1;
     }
 
     private String string(String name, int value) {
@@ -141,6 +154,10 @@ public final class Fields {
         String string = text.string(value);
         if (string == null) throw invalid(name, UNICODE_RULE);
         return string;
+    }
+
+    private String quote(String name) {
+        return Problem.quote(parent.isEmpty() ? name : parent + "." + name);
     }
 
     private String name(int token) {
@@ -157,7 +174,7 @@ public final class Fields {
 
     private int find(String wanted) {
         for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
-            if (text.is(name, wanted)) return text.kind(name + 1) == Kind.NULL ? ABSENT : name + 1;
+            if (text.is(name, wanted)) return text.isOf(name + 1, Kind.NULL) ? ABSENT : name + 1;
         }
         return ABSENT;
     }

@@ -93,7 +93,9 @@ final class Intake implements RequestReader.Sink {
         return stream == null && reader.unparsedBytes() > UNPARSED_BYTES / 4;
     }
 
+    /** Behind a request that waits, the rest are left to gather in the kernel, so that one read takes them all. */
     boolean wantsBytes() {
+        if (waiting != null && stream == null) return reader.unparsedBytes() == 0;
         return reader.unparsedBytes() < (receiving == null && stream == null ? 1 : 8) * UNPARSED_BYTES;
     }
 

@@ -26,6 +26,10 @@ final class JsonText {
     }
 
     private static final Kind[] KINDS = Kind.values();
+    // An enum's ordinal is no constant to the compiler, and these are used for every name that is looked for.
+    private static final int LAST_CONTAINER = Kind.ARRAY.ordinal();
+    private static final int PLAIN = Kind.PLAIN.ordinal();
+    private static final int ENCODED = Kind.ENCODED.ordinal();
     private static final int MOST_DIGITS = 18;
     private static final int USUAL_TOKEN_BYTES = 7;
     private static final int END = -1;
@@ -56,18 +60,23 @@ final class JsonText {
     }
 
     boolean isString(int token) {
-        return kind(token) == Kind.PLAIN || kind(token) == Kind.ENCODED;
+        return isOf(token, Kind.PLAIN) || isOf(token, Kind.ENCODED);
+    }
+
+    boolean isOf(int token, Kind kind) {
+        return ((int) tokens[token] & 0xF) == kind.ordinal();
     }
 
     /** The token that follows a value and all that it contains. */
     int after(int token) {
-        return token + (((int) tokens[token] & 0xF) <= Kind.ARRAY.ordinal() ? length(token) : 1);
+        int shape = (int) tokens[token];
+        return token + ((shape & 0xF) <= LAST_CONTAINER ? shape >>> 4 : 1);
     }
 
-    /** Whether a string equals a text. */
+    /** Whether a token is a string that equals a text. */
     boolean is(int token, String text) {
-        if (kind(token) != Kind.PLAIN) return kind(token) == Kind.ENCODED && text.equals(string(token));
-        if (length(token) != text.length()) return false;
+        int shape = (int) tokens[token];
+        if (shape != (text.length() << 4 | PLAIN)) return (shape & 0xF) == ENCODED && text.equals(string(token));
         int from = offset(token);
         for (int i = 0; i < text.length(); i++) {
             if (bytes[from + i] != text.charAt(i)) return false;
@@ -88,7 +97,7 @@ final class JsonText {
     /** Null if it has half of a surrogate pair, which UTF-8 cannot store: two different texts would become the same. */
     @Nullable
     String string(int token) {
-        if (kind(token) == Kind.PLAIN) return new String(bytes, offset(token), length(token), ISO_8859_1);
+        if (isOf(token, Kind.PLAIN)) return new String(bytes, offset(token), length(token), ISO_8859_1);
         byte[] text = utf8(token);
         return text == null ? null : new String(text, UTF_8);
     }

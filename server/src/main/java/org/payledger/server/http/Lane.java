@@ -5,26 +5,31 @@ import java.util.concurrent.TimeUnit;
 /** A kind of request. Each has its own room and its own share of a loop's turn, so that none can crowd out another. */
 public enum Lane {
     /** Payments, and whatever else needs a read-write key. */
-    WRITES(1000, true),
+    WRITES(1000, true, 0),
     /** What processors send. They have no API key, and their handlers may wait for the processor. */
-    NOTIFICATIONS(500, true),
+    NOTIFICATIONS(500, true, 0),
     /** Reads of one thing. */
-    READS(500, false),
+    READS(500, false, 0),
     /** Reads of many rows, which cost their shards as much as hundreds of payments. */
-    LISTS(125, false),
-    /** Pages of all accounts, which cost the most and are the least urgent. They are paced while payments are served. */
-    SCANS(125, false),
+    LISTS(125, false, 16_000_000),
+    /** Pages of all accounts, which cost the most for their size. */
+    SCANS(125, false, 1_500_000),
+    /** The parts of a backup's files. */
+    BACKUPS(125, false, 24_000_000),
     /** What an operator needs, most of all from a node that is in trouble. */
-    OPERATIONS(125, false),
+    OPERATIONS(125, false, 0),
     /** Health checks, metrics and static files. */
-    PUBLIC(125, false);
+    PUBLIC(125, false, 0);
 
     /** How long the lane may spend starting requests in one turn. */
     final long sliceNanos;
     /** Whether its room grows with what it finishes. Reads share the shards with payments, so theirs does not. */
     final boolean grows;
+    private final int pacedBytesPerSecond;
 
-    Lane(int sliceMicros, boolean grows) {
+    /** @param pacedBytesPerSecond how much a lane of pages may answer on a loop that also serves writes */
+    Lane(int sliceMicros, boolean grows, int pacedBytesPerSecond) {
+        this.pacedBytesPerSecond = pacedBytesPerSecond;
         this.sliceNanos = TimeUnit.MICROSECONDS.toNanos(sliceMicros);
         this.grows = grows;
     }
@@ -35,6 +40,10 @@ public enum Lane {
     }
 
     boolean hasPages() {
-        return this == LISTS || this == SCANS;
+        return pacedBytesPerSecond > 0;
+    }
+
+    long restNanos(int answerBytes) {
+        return TimeUnit.SECONDS.toNanos(answerBytes) / pacedBytesPerSecond;
     }
 }

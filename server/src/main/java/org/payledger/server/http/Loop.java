@@ -147,9 +147,9 @@ final class Loop {
             boolean forAll = ++turns % TURNS_PER_CHANCE == 0;
             proceed(readyKnown, KNOWN_SLICE_NANOS);
             proceed(readyStrangers, STRANGERS_SLICE_NANOS);
-            admission(Lane.SCANS).pace(admission(Lane.WRITES).isBusy());
             boolean behind = false;
             for (Lane lane : LANES) {
+                admission(lane).pace(lane.hasPages() && admission(Lane.WRITES).isBusy());
                 boolean yields = !readyKnown.isEmpty() || (behind && lane.yields());
                 if (forAll || !yields) behind |= admission(lane).startSome();
                 admission(lane).refuseSome();

@@ -42,6 +42,9 @@ public sealed interface Request permits Exchange {
     /** Whether the caller still waits for the answer. To be asked on the event loop. */
     boolean wanted();
 
+    /** Whether it asks for a page beside payments, so that a short one is better. */
+    boolean isPaced();
+
     /** When the request's head arrived, by {@link System#nanoTime}. */
     long startNanos();
 

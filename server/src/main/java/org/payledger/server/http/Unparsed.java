@@ -15,6 +15,8 @@ abstract class Unparsed {
     int start;
     int searched;
     int end;
+    /** How far the array may be filled. */
+    private int limit;
 
     final void add(ByteBuffer more) {
         int length = more.remaining();
@@ -23,7 +25,14 @@ abstract class Unparsed {
         end += length;
     }
 
+    /** Bytes that have nothing to follow stay in the array that they are in. */
     final void add(byte[] more, int from, int length) {
+        if (start == end) {
+            bytes = more;
+            start = searched = from;
+            end = limit = from + length;
+            return;
+        }
         reserve(length);
         System.arraycopy(more, from, bytes, end, length);
         end += length;
@@ -50,15 +59,16 @@ abstract class Unparsed {
 
     final void discard() {
         bytes = EMPTY;
-        start = searched = end = 0;
+        start = searched = end = limit = 0;
     }
 
     private void reserve(int length) {
-        if (end + length <= bytes.length) return;
+        if (end + length <= limit) return;
         int kept = end - start;
         bytes = kept == 0 ? new byte[length] : Arrays.copyOfRange(bytes, start, start + 2 * kept + length);
         searched -= start;
         start = 0;
         end = kept;
+        limit = bytes.length;
     }
 }

@@ -47,10 +47,12 @@ public final class TestNode implements AutoCloseable {
         this.routes = routes;
         try {
             server = ApiServer.start(new ApiServer.Options(
-                    new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops.forCallers(), null,
+                    new HttpServer.Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                            loops.forCallers(), null,
                             Limits.DEFAULT),
                     ledger::gateway, () -> true, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-                    InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"), ledger.shards(),
+                    InstantSource.system(), Secrets.hash(ROOT_KEY), List.of(WEBHOOK_SECRET), directory.resolve("keys"),
+                    ledger.shards(),
                     () -> CompletableFuture.completedFuture(TROUBLE)),
                     routes);
         } catch (IOException e) {

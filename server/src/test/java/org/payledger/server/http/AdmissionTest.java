@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionTest {
     private static final int COST = 1000;
     private static final int ROOM = 100 * COST;
+    private static final int ANSWER_BYTES = 50_000;
     private static final int PEAK = 10;
 
     private record Started(String caller, int arrivedMillis, int startedMillis) {}
@@ -61,7 +62,7 @@ class AdmissionTest {
             for (int i = 0; i < PEAK && !underWay.isEmpty()
                     && underWay.element().startedMillis + latencyMillis <= millis; i++) {
                 finished.add(underWay.remove());
-                admission.finished(COST, true);
+                admission.finished(COST, ANSWER_BYTES, true);
             }
             eachMillisecond.run();
             admission.startSome();
@@ -86,12 +87,12 @@ class AdmissionTest {
     }
 
     @Test
-    void spendsAnEighthOfItsTimeOnRefusalsHoweverIdleItIs() {
+    void spendsASixthOfItsTimeOnRefusalsHoweverIdleItIs() {
         long refusalNanos = 25_000;
         admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> refused * refusalNanos);
         run(3000, 5, () -> offer("a", 10 * PEAK));
         run(1000, 5, () -> offer("a", 10 * PEAK));
-        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(120), MILLISECONDS.toNanos(130));
+        assertThat(refused * refusalNanos).isBetween(MILLISECONDS.toNanos(161), MILLISECONDS.toNanos(171));
         assertThat(finished).hasSize(1000 * PEAK);
     }
 
@@ -108,6 +109,15 @@ class AdmissionTest {
         assertThat(refused).isZero();
         run(3000, 5, () -> offer("a", PEAK / 2));
         assertThat(finished).hasSizeGreaterThan(3500 * PEAK / 2);
+    }
+
+    @Test
+    void doesNotTakeALongerStallForAFlood() {
+        run(1000, 5, () -> offer("a", PEAK / 4));
+        run(1500, 5000, () -> offer("a", PEAK / 4));
+        assertThat(refused).isZero();
+        run(1000, 5, () -> offer("a", PEAK / 4));
+        assertThat(refused).isZero();
     }
 
     @Test
@@ -131,6 +141,16 @@ class AdmissionTest {
     }
 
     @Test
+    void keepsTheOrderOfManyCallersThatWaitForTheirAnswersWhileTheWaitIsShort() {
+        admission = new Admission(Lane.WRITES, ROOM, ROOM, () -> 0);
+        offer("a", 200 * PEAK);
+        AtomicInteger replaced = new AtomicInteger();
+        run(5000, 5, () -> offer("a", finished.size() - replaced.getAndSet(finished.size())));
+        assertThat(refused).isZero();
+        assertThat(finished).allMatch(request -> request.startedMillis - request.arrivedMillis < 210);
+    }
+
+    @Test
     void makesRoomForWritesThatAreSlowOnlyBecauseTheyTravelFar() {
         run(8000, 200, () -> offer("a", PEAK / 2));
         run(1000, 200, () -> offer("a", PEAK / 2));
@@ -139,15 +159,16 @@ class AdmissionTest {
     }
 
     @Test
-    void aPacedLaneWorksForAFifthOfTheTimeAndCatchesUpAfterwards() {
-        admission = admission(Lane.SCANS);
+    void aPacedLaneAnswersAtItsRateAndCatchesUpAfterwards() {
+        admission = new Admission(Lane.SCANS, 4 * COST, ROOM, () -> 0);
         admission.pace(true);
-        offer("a", 50);
-        run(1000, 20, () -> assertThat(underWay).hasSizeLessThan(2));
-        assertThat(finished).hasSize(10);
+        offer("a", 60);
+        run(1000, 2, () -> {});
+        assertThat(finished.size() * ANSWER_BYTES).isBetween(1_300_000, 1_600_000);
+        int rest = 60 - finished.size();
         admission.pace(false);
-        run(30, 20, () -> {});
-        assertThat(finished).hasSize(40);
+        run(20, 2, () -> {});
+        assertThat(finished).hasSize(rest);
     }
 
     @Test

@@ -39,7 +39,7 @@ public final class SimulatedLane {
             public void start() {
                 admission.started(COST);
                 work.get().whenComplete((result, failure) -> {
-                    admission.finished(COST, failure == null && served.test(result));
+                    admission.finished(COST, 0, failure == null && served.test(result));
                     wake();
                     if (failure == null) answer.complete(result);
                     else
