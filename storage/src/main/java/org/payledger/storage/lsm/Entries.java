@@ -214,7 +214,8 @@ final class Entries {
         for (int i = from; i < to; i++) {
             long at = place(addresses[i]);
             scratch[count++] = at;
-            scratch[count++] = at + (room == 0 ? 56 : 88);
+            scratch[count++] = at + (room == 0 ? 56 : 48);
+            if (room > 0) scratch[count++] = at + 96;
         }
         Memory.prefetch(scratch, count);
     }

@@ -40,6 +40,8 @@ final class Forest {
     private long nextExpiryMicros = Long.MIN_VALUE;
     /** Set from when an entry's reads may have been checked or fetched until it begins, so that they stay in memory. */
     private boolean layersHeld;
+    /** Whether the owner calls {@link #hasRoom} before each entry. */
+    private boolean asksForRoom;
     private boolean closed;
     private byte[] page = Bytes.NONE;
 
@@ -129,7 +131,8 @@ final class Forest {
         reader.requireOpen();
         upkeep.throwIfFailed();
         nowMicros = Math.max(nowMicros, micros);
-        catchUp();
+        // The time may move in the middle of an entry, whose rows must stay in memory to its end.
+        if (!asksForRoom) catchUp();
         layersHeld = false;
         for (TreeReader tree : reader.trees)
             tree.rewind();
@@ -228,6 +231,7 @@ final class Forest {
     boolean hasRoom(Runnable wake) {
         reader.requireOpen();
         upkeep.throwIfFailed();
+        asksForRoom = true;
         catchUp();
         if (backlog.frozenBytes() + undo.bytes() <= BACKLOG_SHARES * maxActiveBytes || !isOverBudget()) return true;
         backlog.await(wake);

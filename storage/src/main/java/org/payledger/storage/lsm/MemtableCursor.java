@@ -17,7 +17,7 @@ final class MemtableCursor implements Cursor {
     private final long mark;
     private final byte[] from;
     private final Row row = new Row();
-    private final long[] places = new long[2 * Prefetch.ROWS];
+    private final long[] places = new long[3 * Prefetch.ROWS];
     private int[] window = {};
     private int index;
     private int loaded;

@@ -9,7 +9,7 @@ final class Prefetch {
     final long[] hashes = new long[ROWS];
     final long[] prefixes = new long[ROWS];
     final int[] addresses = new int[ROWS];
-    final long[] places = new long[2 * ROWS];
+    final long[] places = new long[3 * ROWS];
 
     static long firstBits(int count) {
         return -1L >>> (Long.SIZE - count);
