@@ -230,6 +230,7 @@ public final class ShardHost {
         @Override
         public long restore(@Nullable Path checkpoint) throws IOException {
             state.restore(checkpoint);
+            fetchedIndex = 0;
             long time = state.get().shard().clock();
             long digest = state.get().shard().digest();
             loop.execute(() -> {
