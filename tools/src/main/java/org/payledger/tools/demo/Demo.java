@@ -20,6 +20,7 @@ import org.payledger.client.ClientBuilder;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.LedgerException;
 import org.payledger.client.Outcome;
+import org.payledger.client.model.Account;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
@@ -127,7 +128,7 @@ public final class Demo {
 
     private void payOut(String merchant) {
         try {
-            long available = ledger.account(merchant).orElseThrow().available().longValueExact();
+            long available = ledger.account(merchant).map(Account::available).orElseThrow().longValueExact();
             if (available > 0) transfer(merchant, FUNDING, available);
         } catch (LedgerException _) {
             // Someone is trying out what happens without a majority. A later payout will take the money.

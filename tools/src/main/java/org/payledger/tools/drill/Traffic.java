@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.Outcome;
+import org.payledger.client.model.Account;
 import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
@@ -134,7 +135,7 @@ final class Traffic {
             String account = customer
                     ? Script.customer(random.nextInt(script.spendthrifts()))
                     : round % 30 == 1 ? FEES : script.payment(random.nextInt(script.payments())).merchant();
-            long available = ledger.account(account).orElseThrow().available().longValueExact();
+            long available = ledger.account(account).map(Account::available).orElseThrow().longValueExact();
             if (available > 0) transfer("payout-" + round, account, FUNDING, available);
             else if (customer) transfer("top-up-" + round, FUNDING, account, 20_000);
             Thread.sleep(5);

@@ -112,12 +112,13 @@ public final class Views {
             return this;
         }
 
-        Fields money(String label, Number minorUnits) {
+        Fields money(String label, @Nullable Number minorUnits) {
+            if (minorUnits == null) return this;
             return text(label, Money.format(new BigInteger(minorUnits.toString()), currency));
         }
 
-        Fields unlessZero(String label, Number minorUnits) {
-            return minorUnits.doubleValue() == 0 ? this : money(label, minorUnits);
+        Fields unlessZero(String label, @Nullable Number minorUnits) {
+            return minorUnits == null || minorUnits.doubleValue() == 0 ? this : money(label, minorUnits);
         }
 
         void adjustment(String kind, Payment.Adjustment part) {
