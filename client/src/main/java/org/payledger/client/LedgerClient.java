@@ -177,7 +177,8 @@ public final class LedgerClient {
         JsonNode first = readPage(query, null);
         Range range = as(Range.class).apply(first);
         return new Statement(range.openingBalance(), range.closingBalance(), range.asOf(),
-                new Pages<>(cursor -> page(cursor == null ? first : readPage(query, cursor), Statement.Line.class)));
+                new Pages<>(cursor -> page(cursor == null ? first : readPage(query, cursor), Statement.Line.class),
+                        transport::execute));
     }
 
     public Optional<Payment> payment(String id) {
@@ -276,11 +277,12 @@ public final class LedgerClient {
      */
     public Pages<ExceptionCase> reachableExceptions(boolean open, IntConsumer missingShard) {
         Query query = Query.of("/v1/exceptions").with("status", open ? "open" : "closed").with("partial", true);
+        // The caller hears of missing shards on its own thread.
         return new Pages<>(cursor -> {
             JsonNode json = readPage(query, cursor);
             json.path("missing_shards").forEach(shard -> missingShard.accept(shard.asInt()));
             return page(json, ExceptionCase.class);
-        });
+        }, Runnable::run);
     }
 
     /** Closes an exception, and returns it. If it was already closed, it keeps its first note, and not this one. */
@@ -367,12 +369,13 @@ public final class LedgerClient {
     }
 
     private <T> Pages<T> list(Query query, Class<T> row) {
-        return new Pages<>(cursor -> page(readPage(query, cursor), row));
+        return new Pages<>(cursor -> page(readPage(query, cursor), row), transport::execute);
     }
 
     /** A list that is short as a rule, and so is asked for without a page size. */
     private <T> List<T> all(Query query, Class<T> row) {
-        return new Pages<>(cursor -> page(get(query.with("cursor", cursor).text(), "data"), row)).stream().toList();
+        return new Pages<>(cursor -> page(get(query.with("cursor", cursor).text(), "data"), row), transport::execute)
+                .stream().toList();
     }
 
     private JsonNode readPage(Query query, @Nullable String cursor) {

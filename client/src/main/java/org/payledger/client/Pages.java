@@ -3,17 +3,24 @@ package org.payledger.client;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Page;
+import org.payledger.client.model.Problem;
 
-/** A list that is fetched a page at a time, as it is read. Reading it may throw {@link LedgerException}. */
+/** A list that is fetched a page at a time, a page ahead of its reader at most. Reading it may throw {@link LedgerException}. */
 public final class Pages<T> implements Iterable<T> {
     private final Function<@Nullable String, Page<T>> fetch;
+    private final Executor threads;
 
-    Pages(Function<@Nullable String, Page<T>> fetch) {
+    Pages(Function<@Nullable String, Page<T>> fetch, Executor threads) {
+        this.threads = threads;
         this.fetch = fetch;
     }
 
@@ -32,13 +39,20 @@ public final class Pages<T> implements Iterable<T> {
             private Iterator<T> rows = Collections.emptyIterator();
             private @Nullable String cursor;
             private boolean more = true;
+            private @Nullable Future<Page<T>> ahead;
 
             @Override
             public boolean hasNext() {
                 while (!rows.hasNext() && more) {
-                    Page<T> page = page(cursor);
+                    Future<Page<T>> fetching = ahead;
+                    ahead = null;
+                    Page<T> page = fetching == null ? page(cursor) : await(fetching);
+                    // Many callers want only the first page. Whoever reads a second probably wants them all.
+                    String next = page.nextCursor();
+                    if (cursor != null && next != null)
+                        ahead = CompletableFuture.supplyAsync(() -> page(next), threads);
                     rows = page.data().iterator();
-                    cursor = page.nextCursor();
+                    cursor = next;
                     more = cursor != null;
                 }
                 return rows.hasNext();
@@ -50,5 +64,16 @@ public final class Pages<T> implements Iterable<T> {
                 return rows.next();
             }
         };
+    }
+
+    private Page<T> await(Future<Page<T>> page) {
+        try {
+            return page.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LedgerException(new Problem(0, "interrupted", ""), true);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        }
     }
 }

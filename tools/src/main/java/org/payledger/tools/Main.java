@@ -75,6 +75,7 @@ public final class Main {
 
     /** Reading every subcommand's options takes longer than most of them take to run. */
     private static List<Class<?>> neededFor(String[] args) {
+        if (List.of(args).equals(List.of("--version"))) return List.of();
         return COMMANDS.stream().filter(command -> args.length > 0 && command != HelpCommand.class
                 && command.getAnnotation(Command.class).name().equals(args[0])).findFirst()
                 .<List<Class<?>>>map(List::of).orElse(COMMANDS);

@@ -104,6 +104,7 @@ public final class Output {
             case JsonNode node -> node.isValueNode() ? node.asString("") : node.toString();
             default -> value.toString();
         };
+        if (text.chars().allMatch(next -> next >= ' ' && next <= '~')) return text;
         return CONTROL.matcher(text).replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0)));
     }
 }

@@ -33,7 +33,7 @@ public final class Table {
         List<String> cells = row.stream().map(Output::text).toList();
         for (int i = 0; i < widths.length; i++) {
             widths[i] = Math.max(widths[i], cells.get(i).length());
-            numeric[i] &= NUMBER.matcher(cells.get(i)).matches();
+            numeric[i] = numeric[i] && NUMBER.matcher(cells.get(i)).matches();
         }
         block.add(cells);
         if (block.size() >= BLOCK_ROWS) flush();
@@ -41,7 +41,8 @@ public final class Table {
 
     /** Prints the rows that are still held back. */
     public void flush() {
-        block.forEach(row -> out.println(line(row, widths, numeric)));
+        // Standard output makes a system call for each println.
+        block.forEach(row -> out.append(line(row, widths, numeric)).append(System.lineSeparator()));
         block.clear();
         Output.requireWritten(out);
     }
