@@ -144,13 +144,12 @@ final class Backups {
         Instant time = Instant.EPOCH.plus(backup.timeMicros, ChronoUnit.MICROS);
         for (int shard = 0; shard < original.size(); shard++) {
             List<Transaction> expected = original.get(shard).stream().filter(row -> !row.time().isAfter(time)).toList();
-            List<Transaction> found = shard >= restored.size()
-                    ? List.of()
-                    : restored.get(shard).stream().filter(row -> !row.time().isAfter(time)).toList();
-            if (!found.equals(expected)) {
-                throw new AssertionError(
-                        "After a restore, shard " + shard + " has " + found.size() + " transactions up to " + time
-                                + ", which differ from the " + expected.size() + " that it had");
+            List<Transaction> found = shard < restored.size() ? restored.get(shard) : List.of();
+            // What follows is the restored janitor's own work, which wrong clocks may date before the backup's time.
+            if (found.size() < expected.size() || !found.subList(0, expected.size()).equals(expected)
+                    || found.stream().skip(expected.size()).anyMatch(row -> row.time().isAfter(time) && original.stream().anyMatch(rows -> rows.contains(row)))) {
+                throw new AssertionError("After a restore, shard " + shard + " does not end with the " + expected.size()
+                        + " transactions that it had at " + time);
             }
         }
     }
