@@ -16,7 +16,7 @@ public final class Leader implements Role {
     /** A follower is silent while it loads a checkpoint that it has copied, so the log is kept for it this long. */
     static final long COPY_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
     /** A follower that lacks less than this would not hold up commits if it became a voter. */
-    private static final int NEAR_BYTES = 1 << 20;
+    static final int NEAR_BYTES = 1 << 20;
 
     private final Raft raft;
     private final RaftLog log;
@@ -26,6 +26,7 @@ public final class Leader implements Role {
     private final Thrift thrift;
     private final long firstIndex;
     private long commit;
+    private long bytesAtTick;
     private boolean ticked;
     private int heir = Raft.NOBODY;
     private long handOverBy;
@@ -35,6 +36,7 @@ public final class Leader implements Role {
         this.raft = raft;
         this.roster = roster;
         log = raft.log;
+        bytesAtTick = log.endBytes();
         thrift = new Thrift(raft, followers.values());
         List<Long> nonces = new ArrayList<>();
         if (raft.trust() != Trust.SURE) nonces.add(raft.voice().nonce());
@@ -202,6 +204,7 @@ public final class Leader implements Role {
         if (heir != Raft.NOBODY && raft.now >= handOverBy) heir = Raft.NOBODY;
         if (!isVoter(raft.self) && log.commit() >= firstIndex) handOver();
         thrift.review(mayChangeMembers());
+        paceLaggards();
         if (!isQuorum(true, follower -> follower.wasHeardWithin(raft.timing.solitude()))) raft.follow(Raft.NOBODY);
     }
 
@@ -239,6 +242,14 @@ public final class Leader implements Role {
         if (prompt) confirmRound();
         thrift.waiting(rounds.isInFlight() || log.commit() < log.last().index());
         tellHeir();
+    }
+
+    private void paceLaggards() {
+        long grownBytes = log.endBytes() - bytesAtTick;
+        bytesAtTick = log.endBytes();
+        for (Progress follower : followers.values())
+            follower.pace(grownBytes,
+                    follower.unsentBytes() > NEAR_BYTES && !hasQuorumWithout(log.members(), follower.node));
     }
 
     private boolean confirmRound() {

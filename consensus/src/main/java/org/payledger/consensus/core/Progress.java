@@ -2,6 +2,7 @@ package org.payledger.consensus.core;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader knows of one follower, and what it has sent it. */
@@ -9,6 +10,9 @@ final class Progress {
     /** One append holds about this much, and this many may be unanswered. */
     private static final int APPEND_BYTES = 512 << 10;
     private static final int WINDOW_APPENDS = 8;
+    /** While the log grows by this much in a tick, a follower that is far behind gets twice the growth and a little more. */
+    private static final int BUSY_BYTES_PER_TICK = 2 << 10;
+    private static final int SPARE_BYTES_PER_SECOND = 4 << 20;
 
     final int node;
     @Nullable
@@ -36,6 +40,8 @@ final class Progress {
     private long resumedInRound;
     /** Whether it has got past the checkpoint that it was offered, whose files are then no longer kept for it. */
     private boolean pastOffer;
+    /** What it may be sent while it is far behind, until the next tick. It may be in debt by one append. */
+    private long allowance = Long.MAX_VALUE;
     private boolean loading;
     private List<Entry> loaded = List.of();
 
@@ -65,6 +71,19 @@ final class Progress {
         return needsCheckpoint() ? 0 : log.bytesBetween(next - 1, log.last().index());
     }
 
+    /**
+     * Sets the pace at which it catches up, so that neither its work nor the leader's crowds out payments.
+     *
+     * @param grownBytes by how much the log has grown since the last tick
+     * @param needed whether the others lack a quorum without it
+     */
+    void pace(long grownBytes, boolean needed) {
+        long spareBytes = SPARE_BYTES_PER_SECOND * raft.timing.heartbeat() / TimeUnit.SECONDS.toNanos(1);
+        allowance = needed || grownBytes < BUSY_BYTES_PER_TICK
+                ? Long.MAX_VALUE
+                : Math.min(0, allowance) + 2 * grownBytes + spareBytes;
+    }
+
     void acknowledged(Message.Ack ack) {
         hear(ack.voice(), ack.round());
         match = Math.max(match, ack.match());
@@ -92,9 +111,12 @@ final class Progress {
     boolean sendEntries(long inRound, boolean prompt) {
         boolean sent = false;
         while (next <= log.last().index() && !needsCheckpoint() && hasRoom()) {
+            boolean farBehind = log.bytesBetween(next - 1, Math.max(next - 1, log.commit())) > Leader.NEAR_BYTES;
+            if (farBehind && allowance <= 0) break;
             List<Entry> entries = take();
             if (entries.isEmpty()) break;
             send(inRound, new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries));
+            if (farBehind) allowance -= log.bytesBetween(next - 1, next - 1 + entries.size());
             next += entries.size();
             sent = true;
         }

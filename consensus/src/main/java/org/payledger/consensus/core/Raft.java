@@ -190,16 +190,19 @@ public final class Raft {
         if (comeback.advance(log)) writeWanted = true;
         if (role instanceof Candidate candidate) candidate.decide();
         role.flush();
-        if (isStateSynced()) {
+        if (!awaitingSync.isEmpty() && isStateSynced()) {
             outbox.addAll(awaitingSync);
             awaitingSync.clear();
         }
         Ready.Write write = null;
         if (writingState == null && (writeWanted || log.hasUnsubmitted() || !isStateSynced())) {
-            writingState = new HardState(lineage, term, ballot, trust() == Trust.DAMAGED);
+            writingState = isStateSynced()
+                    ? syncedState
+                    : new HardState(lineage, term, ballot, trust() == Trust.DAMAGED);
             write = new Ready.Write(writingState, log.commit(), log.submit());
             writeWanted = false;
         }
+        if (outbox.isEmpty() && write == null && loads.isEmpty()) return Ready.NOTHING;
         Ready ready = new Ready(List.copyOf(outbox), write, List.copyOf(loads));
         outbox.clear();
         loads.clear();

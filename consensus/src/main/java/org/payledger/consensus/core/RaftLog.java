@@ -122,6 +122,11 @@ public final class RaftLog {
         return slot(upTo).end - slot(after).end;
     }
 
+    /** The size of all entries, from an arbitrary origin. */
+    long endBytes() {
+        return slots.getLast().end;
+    }
+
     /** The end of the longest run of entries from an index that has about the given size. It has at least one. */
     public long endOfRun(long from, long bytes) {
         long to = from;

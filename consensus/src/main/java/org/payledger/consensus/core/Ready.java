@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param write to be synced, and then reported by {@link Raft#written}. No other comes until then
  */
 public record Ready(List<Send> messages, @Nullable Write write, List<Load> loads) {
+    static final Ready NOTHING = new Ready(List.of(), null, List.of());
+
     public record Send(int to, Message message) {}
 
     /** The entries replace any that the log has from the first one's index on. */

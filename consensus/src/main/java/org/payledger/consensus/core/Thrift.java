@@ -1,7 +1,6 @@
 package org.payledger.consensus.core;
 
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -31,10 +30,14 @@ final class Thrift {
         List<Integer> voters = raft.log.members().voters();
         boolean saves = raft.settings.thrifty() && membersAreSettled && raft.trust() == Trust.SURE;
         int needed = voters.size() / 2;
-        for (Progress follower : followers.stream().sorted(Comparator.comparing(other -> other.spare)).toList()) {
-            boolean fit = voters.contains(follower.node) && follower.isSure()
+
+        for (Progress follower : followers) {
+            boolean fit = saves && voters.contains(follower.node) && follower.isSure()
                     && follower.wasHeardWithin(raft.timing.timeout());
-            follower.spare = saves && fit && needed-- <= 0;
+            follower.spare = fit && (follower.spare || needed-- <= 0);
+        }
+        for (Progress follower : followers) {
+            if (follower.spare && needed-- > 0) follower.spare = false;
         }
     }
 

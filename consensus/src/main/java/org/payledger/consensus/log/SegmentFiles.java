@@ -76,8 +76,8 @@ final class SegmentFiles implements Closeable {
 
     /** The oldest segment, if it holds only entries below an index and a later one has been written to. */
     synchronized @Nullable Segment obsolete(long firstIndexKept) {
-        boolean followed = used.stream().skip(1).anyMatch(later -> later.end > 0);
-        return followed && used.getFirst().highestIndex < firstIndexKept ? used.getFirst() : null;
+        if (used.size() < 2 || used.getFirst().highestIndex >= firstIndexKept) return null;
+        return used.stream().skip(1).anyMatch(later -> later.end > 0) ? used.getFirst() : null;
     }
 
     /** Reads back what has been written, and passes over a segment that is retired meanwhile. */

@@ -2,6 +2,7 @@ package org.payledger.consensus.replica;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Raft;
@@ -15,6 +16,7 @@ final class RunStatus {
     private final int self;
     private final Raft raft;
     private final int forcedQuorums;
+    private @Nullable ReplicaStatus last;
     private long targetIndex = -1;
     private long caughtUpAt = -LAG_NANOS;
 
@@ -42,8 +44,13 @@ final class RunStatus {
         } else {
             phase = ReplicaStatus.Phase.FOLLOWING;
         }
-        return new ReplicaStatus(phase, raft.leader(), voters, applied, forcedQuorums,
+        if (last != null && last.phase() == phase && phase != ReplicaStatus.Phase.REJOINING
+                && last.appliedIndex() == applied && last.leader() == raft.leader()) {
+            return last;
+        }
+        last = new ReplicaStatus(phase, raft.leader(), voters, applied, forcedQuorums,
                 phase == ReplicaStatus.Phase.REJOINING ? whyRejoining() : null);
+        return last;
     }
 
     private String whyRejoining() {

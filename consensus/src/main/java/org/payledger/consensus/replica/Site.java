@@ -20,17 +20,15 @@ import org.payledger.runtime.Loop;
 
 /** What stays the same from one run of a replica to the next. */
 record Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, Witness witness,
-        Supplier<? extends Collection<Integer>> hint) {
+        Supplier<? extends Collection<Integer>> hint, Timing timing, ReplicaDirectory directory) {
+    Site(int group, ConsensusOptions options, Network network, Loop loop, int cores, Witness witness,
+            Supplier<? extends Collection<Integer>> hint) {
+        this(group, options, network, loop, cores, witness, hint, new Timing(options.electionTimeout().toNanos()),
+                new ReplicaDirectory(options.directory(), group));
+    }
+
     int self() {
         return network.self();
-    }
-
-    Timing timing() {
-        return new Timing(options.electionTimeout().toNanos());
-    }
-
-    ReplicaDirectory directory() {
-        return new ReplicaDirectory(options.directory(), group);
     }
 
     /** The other nodes that may hold the group, given some that are known to have. */

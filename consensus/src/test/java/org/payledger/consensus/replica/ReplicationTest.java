@@ -307,4 +307,34 @@ class ReplicationTest {
         group.write(1);
         assertThat(group.leader()).isEqualTo(leader);
     }
+
+    @Test
+    void aFollowerThatReturnsCatchesUpAtAPaceUnlessItIsNeeded() {
+        Group group = new Group(1, 3);
+        group.checkpointLogBytes = 1 << 30;
+        group.startAll();
+        group.awaitAgreement();
+        int leader = group.leader();
+        List<Integer> followers = group.followers();
+        group.kill(followers.getFirst());
+        for (int i = 0; i < 100; i++)
+            group.await(group.propose(leader, 200_000));
+        long[] sentBytes = {0};
+        group.lost = letter -> {
+            if (letter.to() == followers.getFirst() && letter.message() instanceof Message.Append append)
+                append.entries().forEach(entry -> sentBytes[0] += entry.data().length);
+            return false;
+        };
+        for (int step = 0; step < 110; step++) {
+            if (step == 10) group.start(followers.getFirst());
+            group.propose(leader, 2_000);
+            group.runFor(10);
+        }
+        assertThat(sentBytes[0]).isBetween(2L << 20, 6L << 20);
+
+        group.kill(followers.getLast());
+        var answer = group.propose(leader, 2_000);
+        group.runFor(600);
+        assertThat(answer).isCompletedWithValue(true);
+    }
 }

@@ -147,7 +147,8 @@ final class Backups {
             List<Transaction> found = shard < restored.size() ? restored.get(shard) : List.of();
             // What follows is the restored janitor's own work, which wrong clocks may date before the backup's time.
             if (found.size() < expected.size() || !found.subList(0, expected.size()).equals(expected)
-                    || found.stream().skip(expected.size()).anyMatch(row -> row.time().isAfter(time) && original.stream().anyMatch(rows -> rows.contains(row)))) {
+                    || found.stream().skip(expected.size()).anyMatch(row -> row.time().isAfter(time)
+                            && original.stream().anyMatch(rows -> rows.contains(row)))) {
                 throw new AssertionError("After a restore, shard " + shard + " does not end with the " + expected.size()
                         + " transactions that it had at " + time);
             }
