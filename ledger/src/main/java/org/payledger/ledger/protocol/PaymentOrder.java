@@ -28,6 +28,11 @@ public final class PaymentOrder {
         return order;
     }
 
+    public Order order() {
+        // Its tag comes just before its start.
+        return Frames.ORDERS.decode(new Decoder(bytes, start - 1, end - start + 1));
+    }
+
     /** Reads the next order, if it is a payment. */
     boolean read(Decoder in) {
         if (!in.skipIf(CommandWriter.PAYMENT)) return false;

@@ -57,6 +57,10 @@ final class HoldIndex {
         return page.rows().size();
     }
 
+    boolean isComplete() {
+        return progress.next == null;
+    }
+
     /** Whether every hold that has expired is in the index. */
     boolean isCurrent() {
         byte[] next = progress.next;

@@ -31,6 +31,9 @@ final class Holds {
     private final HoldIndex index;
     /** How many more holds this log entry may expire. */
     private int allowance;
+    /** False only if no hold is open. Nothing but fetching ahead depends on it. */
+    private boolean mayBeOpen = true;
+    private boolean placedSinceTick;
 
     Holds(Store store, Header header, AccountBook book, Journal journal, Leaps leaps) {
         deadlines = new Rows<>(store, Table.DEADLINES, Rows.Present.class);
@@ -41,6 +44,19 @@ final class Holds {
         index = new HoldIndex(store, header, leaps);
     }
 
+    void recall() {
+        mayBeOpen = !deadlines.page(RowKeys.FIRST, _ -> true, 0).isLast();
+    }
+
+    boolean mayBeOpen() {
+        return mayBeOpen;
+    }
+
+    /** Whether a tick would expire or index nothing. */
+    boolean isIdle() {
+        return index.isComplete() && !mayBeOpen;
+    }
+
     void beginEntry() {
         allowance = EXPIRIES_PER_ENTRY;
     }
@@ -49,6 +65,8 @@ final class Holds {
     Recorded place(Order.Hold order) {
         Account customer = book.get(order.customer());
         customer.reserve(order.amount());
+        mayBeOpen = true;
+        placedSinceTick = true;
         journal.append(new Cause.Hold(order.customer(), order.merchant(), order.amount(),
                 order.currency(), header.clock + order.expiresInSeconds() * 1_000_000, order.metadata()));
         Recorded hold = journal.last();
@@ -142,6 +160,8 @@ final class Holds {
                 release(hold, true);
             }
         }
+        if (mayBeOpen && !placedSinceTick) recall();
+        placedSinceTick = false;
     }
 
     private void catchUpIndex() {

@@ -144,9 +144,9 @@ final class Mending {
                 new Home(home.created(), home.openingBalance(), home.creditLimit(), sums.debits(), sums.credits()));
         // What was repaid twice goes back.
         borrowUpTo(debtor, debtor.rights().subtract(debtor.debt()).max(debtor.rights()));
-        if (debtor.owes()) postings.debts.put(debtor.key(), new Rows.Present());
+        if (debtor.owes()) postings.debts.add(debtor);
         else
-            postings.debts.delete(debtor.key());
+            postings.debts.remove(debtor);
     }
 
     private void borrowUpTo(Account home, Exact rights) {

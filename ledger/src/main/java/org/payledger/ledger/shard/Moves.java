@@ -254,7 +254,7 @@ final class Moves {
         Counters counters = new Counters(account.counters().era() + 1, account.counters().given(),
                 account.counters().received().add(Exact.valueOf(home.creditLimit())));
         counters = rights.signum() >= 0 ? counters.give(rights) : counters.receive(rights.negate());
-        if (account.owes()) postings.debts.delete(account.key());
+        if (account.owes()) postings.debts.remove(account);
         book.setLinks(account, List.of());
         account.setCounters(counters);
 
@@ -275,7 +275,7 @@ final class Moves {
         } else if (account.isHome()) {
             if (!header.follows(RuleVersion.V0_4)) return;
             // After a forced quorum the source may pack it again, and differently.
-            if (account.owes()) postings.debts.delete(account.key());
+            if (account.owes()) postings.debts.remove(account);
         }
         account.setRole(role);
         book.setLinks(account, parcel.links().stream().filter(link -> link.shard() != territory.shard).toList());
@@ -285,7 +285,7 @@ final class Moves {
             Link link = Objects.requireNonNull(book.link(account, source));
             book.setLink(account, link.with(link.counters().receive(lacking)));
         }
-        if (account.owes()) postings.debts.put(account.key(), new Rows.Present());
+        if (account.owes()) postings.debts.add(account);
     }
 
     private void keep(char kind, byte[] key, Parcel parcel) {

@@ -60,6 +60,11 @@ final class OverduePayments {
         return Reply.OK;
     }
 
+    /** Whether a tick would look at no payment. */
+    boolean isIdle() {
+        return isFull() || slow.page(SLOW, key -> key[0] == SLOW[0], 0).isLast();
+    }
+
     void flagSlowCharges() {
         if (isFull()) return;
         for (Rows.Row<Rows.Present> row : slow.page(SLOW, key -> key[0] == SLOW[0], SLOW_CHARGES_PER_TICK).rows()) {

@@ -1,5 +1,10 @@
 package org.payledger.ledger.shard;
 
+import org.payledger.ledger.model.Fact;
+import java.util.Objects;
+import java.util.Arrays;
+import java.util.TreeSet;
+import java.util.Set;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +69,15 @@ public final class PaymentRows {
         List<PaymentPart> all = new ArrayList<>(parts.all(prefix(payment, REFUND)));
         all.addAll(parts.all(prefix(payment, DISPUTE)));
         return all;
+    }
+
+    /** Those that some facts are about, in the same order. */
+    List<PaymentPart> parts(long payment, List<Fact> facts) {
+        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        for (Fact fact : facts) {
+            if (!fact.type().isPayment()) keys.add(partKey(payment, fact.type().isRefund(), fact.id()));
+        }
+        return keys.stream().map(parts::get).filter(Objects::nonNull).toList();
     }
 
     Pairs pairs(long payment, long amount) {

@@ -146,12 +146,32 @@ final class Payments {
 
     /** Makes a payment that a query has found fit to be sent. Any other reply passes through. */
     Reply viewed(Reply reply) {
-        if (!(reply instanceof Reply.Found(Tracked(Recorded payment, Sequel.Totalled(PaymentState state, _))))) {
+        if (!(reply instanceof Reply.Found(Tracked(Recorded payment, Sequel.Totalled(PaymentState state, List<Long> recent))))) {
             return reply;
         }
         return new Reply.Found(new Tracked(payment,
                 new Sequel.Viewed(PaymentViews.of(new Binding(state, PaymentTerms.of(payment).amount()),
-                        state.parts() == 0 ? List.of() : rows.parts(payment.position())))));
+                        partsOf(payment.position(), state.parts(), recent)))));
+    }
+
+    /** A payment's latest transactions nearly always name its few parts, which saves a scan. */
+    private List<PaymentPart> partsOf(long payment, int count, List<Long> recent) {
+        if (count == 0) return List.of();
+        if (count > recent.size()) return rows.parts(payment);
+        List<Fact> named = new ArrayList<>();
+        for (long later : recent) {
+            switch (journal.read(payment + later).cause()) {
+                case Cause.Notification notification -> named.add(notification.fact());
+                case Cause.Refund refund ->
+                    named.add(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.refund(), refund.amount()));
+                case Cause.Reported(_, Notice.Refund refund) -> named.add(refund.fact());
+                case Cause.Reported(_, Notice.Dispute dispute) -> named.add(dispute.fact());
+                default -> {
+                }
+            }
+        }
+        List<PaymentPart> found = rows.parts(payment, named);
+        return found.size() == count ? found : rows.parts(payment);
     }
 
     Reply findSmall(Query.FindSmall query) {

@@ -21,7 +21,6 @@ import org.payledger.ledger.protocol.Need;
 import org.payledger.ledger.protocol.PaymentOrder;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
-import org.payledger.ledger.store.Table;
 
 /**
  * The one path by which entries are written: {@link #unusable}, {@link #unfunded}, then {@link #post}. The first two
@@ -33,7 +32,7 @@ final class Postings {
 
     private static final Exact LARGEST_REPAYMENT = Exact.valueOf(1L << 62);
 
-    final Rows<Rows.Present> debts;
+    final Debts debts;
 
     private final Header header;
     private final Territory territory;
@@ -48,7 +47,7 @@ final class Postings {
     Postings(Store store, Header header, Territory territory, AccountBook book, Journal journal, History history,
             Holds holds) {
         this.holds = holds;
-        debts = new Rows<>(store, Table.DEBTS, Rows.Present.class);
+        debts = new Debts(store);
         this.header = header;
         this.territory = territory;
         this.book = book;
@@ -188,7 +187,7 @@ final class Postings {
             book.createHome(new AccountDefinition(owed, AccountKind.OWED, account.currency, 0, 0));
         post(journal.begin(new Cause.Shortfall()), loan.of(move(owed, account.id(), account.currency, amount)));
         account.setHome(account.home().borrow(amount));
-        debts.put(account.key(), new Rows.Present());
+        debts.add(account);
     }
 
     /** On a home: repays as much debt as its own rights allow. */
@@ -198,7 +197,7 @@ final class Postings {
             post(journal.begin(new Cause.Repayment()),
                     loan.of(move(account.id(), Accounts.owed(account.id()), account.currency, amount)));
             account.setHome(account.home().repay(amount));
-            if (account.debt().signum() == 0) debts.delete(account.key());
+            if (account.debt().signum() == 0) debts.remove(account);
         }
     }
 

@@ -1,5 +1,10 @@
 package org.payledger.ledger.shard;
 
+import org.payledger.ledger.store.Table;
+import org.payledger.ledger.protocol.SuccessNotice;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,20 +23,33 @@ import org.payledger.ledger.store.StoreReader;
  */
 public final class Prefetcher {
     private final Shard shard;
+    private final StoreReader store;
     private final GuardedStore guard;
     private final Header header;
     private final Territory territory;
     private final Moves moves;
-    private final ReadSet readSet;
+    private final Debts debts;
+    private final Holds holds;
+    private final IntPredicate owes;
+    private final Predicate<SuccessNotice> pending;
+    private final BooleanSupplier idle;
+    /** A copy of a shard never needs one. */
+    private @Nullable ReadSet readSet;
 
     Prefetcher(Shard shard, StoreReader store, GuardedStore guard, Header header, Territory territory,
-            Journal journal, Moves moves) {
+            Journal journal, Moves moves, Debts debts, Holds holds, OverduePayments overdue) {
         this.territory = territory;
         this.shard = shard;
         this.guard = guard;
         this.header = header;
         this.moves = moves;
-        readSet = new ReadSet(store, journal::isPending);
+        this.debts = debts;
+        this.holds = holds;
+        owes = debts::anyIn;
+        pending = notice -> journal.isPending(notice) && notice.position > header.overduePosition;
+        idle = () -> header.parkedKeys == 0 && store.isResident(Table.DEADLINES) && store.isResident(Table.EXCEPTIONS)
+                && holds.isIdle() && overdue.isIdle();
+        this.store = store;
     }
 
     /**
@@ -41,11 +59,14 @@ public final class Prefetcher {
      * @return the reads that another thread should make first, or null if applying the entry needs no disk
      */
     public @Nullable Consumer<StoreReader> prefetch(List<Decoder> frames, Consumer<Shard> begin) {
-        ReadSet.Missing missing = readSet.prefetch(frames, territory.tenure(), header.parkedKeys > 0);
+        Outlook outlook = outlook();
+        if (readSet == null) readSet = new ReadSet(store, outlook, false);
+        ReadSet.Missing missing = readSet.prefetch(frames, outlook);
         if (missing == null) return null;
+        Outlook fixed = outlook.forWorker(debts.any());
         Function<StoreReader, Shard> copies = shard.copies();
         return view -> {
-            List<Command> unforeseen = ReadSet.fetch(missing, view);
+            List<Command> unforeseen = new ReadSet(view, fixed, true).fetch(missing);
             if (unforeseen.isEmpty()) return;
             Encoder frame = new Encoder(256);
             Frames.start(frame);
@@ -64,12 +85,20 @@ public final class Prefetcher {
             return new Reading.Answered(shard.read(frame));
         } catch (GuardedStore.WouldWait wait) {
             Function<StoreReader, Shard> copies = shard.copies();
+            Outlook fixed = outlook().forWorker(false);
             return wait.bulky && mayLeave(frame)
                     ? new Reading.Bulky(view -> copies.apply(view).read(frame))
-                    : new Reading.Cold(view -> copies.apply(view).read(frame));
+                    : new Reading.Cold(view -> {
+                        if (!new ReadSet(view, fixed, true).fetch(frame)) copies.apply(view).read(frame);
+                    });
         } finally {
             guard.guarded = false;
         }
+    }
+
+    private Outlook outlook() {
+        return new Outlook(territory.tenure(), header.parkedKeys > 0, holds.mayBeOpen(), header.overduePosition, owes,
+                pending, idle);
     }
 
     /** Whether a copy may answer a frame. A few queries use or change what only this replica remembers. */

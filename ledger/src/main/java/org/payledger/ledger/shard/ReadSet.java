@@ -1,17 +1,22 @@
 package org.payledger.ledger.shard;
 
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.model.RecordHead;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.model.Accounts;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.ShortRecords;
@@ -22,169 +27,186 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
 import org.payledger.ledger.protocol.PaymentOrder;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.SuccessNotice;
-import org.payledger.ledger.store.Keys;
-import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
- * Names the rows and records that the common commands of a log entry will read, and tells which are not in
- * memory. It changes nothing, so a row that it misses costs only time.
+ * Names the rows and records that the common commands of a log entry will read, and tells which are not in memory. A
+ * command that may lead to others is left to a rehearsal. It changes nothing, so a row that it misses costs only time.
  */
 final class ReadSet {
-    private static final Table[] TABLES = {Table.CLAIMS, Table.RESULTS, Table.ACCOUNTS, Table.SPANS, Table.STATES,
-            Table.NOTICES};
-    private static final Codec<KeyResult> RESULTS = Codec.of(KeyResult.class);
     private static final Codec<Sequel> SEQUELS = Codec.of(Sequel.class);
+    /** As a debit, it stands for any amount. */
+    private static final long ALL = Long.MAX_VALUE;
 
     /**
      * What a worker must read before an entry can be applied without waiting.
      *
      * @param commands those whose reads could not all be named from memory
+     * @param rehearsed those that are known to need a rehearsal
      */
-    record Missing(List<Row> rows, List<Command> commands) {}
-
-    record Row(Table table, byte[] key) {}
+    record Missing(List<NamedRows.Row> rows, List<Command> commands, List<Command> rehearsed) {}
 
     private final StoreReader store;
-    private final Predicate<SuccessNotice> pending;
-    private final boolean mayWait;
-    private final SuccessNotice success = new SuccessNotice();
-    private final Keys[] keys = new Keys[Table.values().length];
-    private final Slice found = new Slice();
-    private final Keys single = new Keys();
+    private final NamedRows rows;
     private final KeyedCommand keyed = new KeyedCommand();
+    private final SuccessNotice success = new SuccessNotice();
     private final MessageDigest sha256 = Hashes.sha256();
+    private final List<Command> unnamed = new ArrayList<>();
+    private final List<Command> rehearsed = new ArrayList<>();
+    /** What the entry may take from each account that has holds. */
+    private final Map<String, Long> holdersDebits = new HashMap<>();
+    private final RecordHead head = new RecordHead();
+    private final Account holder = new Account();
+    private Outlook outlook;
     private byte[] key = new byte[64];
     private String currency = "";
-    private @Nullable Missing missing;
-    /** Whether the way from one row to the next has led to the disk, since this was last cleared. */
-    private boolean blocked;
-
-    /** @param pending tells the notices that read nothing */
-    ReadSet(StoreReader store, Predicate<SuccessNotice> pending) {
-        this(store, pending, false);
-    }
+    private byte[] fees = {};
+    private boolean feesNamed;
+    private boolean spansOnDisk;
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
-    private ReadSet(StoreReader store, Predicate<SuccessNotice> pending, boolean mayWait) {
-        this.pending = pending;
+    ReadSet(StoreReader store, Outlook outlook, boolean mayWait) {
         this.store = store;
-        this.mayWait = mayWait;
-        Arrays.setAll(keys, _ -> new Keys());
+        this.outlook = outlook;
+        rows = new NamedRows(store, mayWait);
+        spansOnDisk = mayWait;
     }
 
     /**
-     * Names what some frames read, in place of the last ones, and tells the store.
+     * Names what some frames read, and tells the store.
      *
-     * @param parked whether any key has notices waiting for it
      * @return null if all of it is in memory
      */
     @Nullable
-    Missing prefetch(List<Decoder> frames, Territory.Tenure tenure, boolean parked) {
-        missing = null;
-        currency = "";
-        for (Table table : TABLES) {
-            keys(table).clear();
-        }
-        for (Decoder in : frames) {
+    Missing prefetch(List<Decoder> frames, Outlook present) {
+        outlook = present;
+        feesNamed = false;
+        spansOnDisk = !store.isResident(Table.SPANS);
+        holdersDebits.clear();
+        unnamed.clear();
+        rehearsed.clear();
+        for (int i = 0; i < frames.size(); i++) {
+            Decoder in = frames.get(i);
             Frames.open(in);
             while (in.hasMore()) {
                 if (keyed.read(in)) {
-                    add(keyed, tenure, parked);
+                    add(keyed);
                 } else if (success.read(in)) {
-                    if (!pending.test(success)) add(success.command());
+                    if (!outlook.pending().test(success)) add(success.command());
                 } else {
                     add(Frames.COMMANDS.read(in));
                 }
             }
         }
-        for (Table table : TABLES) {
-            Keys named = keys(table);
-            boolean warm = named.count() == 0 || store.prefetch(table, named);
-            boolean leadsOn = table == Table.CLAIMS || table == Table.RESULTS;
-            for (int i = 0; (leadsOn || !warm) && i < named.count(); i++) {
-                if (named.isAbsent(i)) continue;
-                blocked = named.isCold(i);
-                if (leadsOn && !blocked) follow(table, copy(named, i), named.length(i));
-                if (blocked) missing().rows.add(new Row(table, Arrays.copyOf(copy(named, i), named.length(i))));
-            }
+        List<NamedRows.Row> cold = rows.prefetch();
+        return cold.isEmpty() && unnamed.isEmpty() && rehearsed.isEmpty()
+                ? null
+                : new Missing(cold, List.copyOf(unnamed), List.copyOf(rehearsed));
+    }
+
+    /** Reads what is missing. Returns the commands whose reads only applying them can tell. */
+    List<Command> fetch(Missing missing) {
+        missing.rows.forEach(row -> rows.add(row.table(), row.key()));
+        rehearsed.addAll(missing.rehearsed);
+        for (Command command : missing.commands) {
+            if (!foresee(command)) rehearsed.add(command);
         }
-        return missing;
+        rows.fetch();
+        return rehearsed;
     }
 
-    /** Reads what is missing from a view. Returns the commands whose reads only applying them can tell. */
-    static List<Command> fetch(Missing missing, StoreReader view) {
-        ReadSet reads = new ReadSet(view, _ -> false, true);
-        missing.rows.forEach(row -> reads.follow(row.table, row.key, row.key.length));
-        List<Command> unforeseen = missing.commands.stream().filter(command -> !reads.foresee(command)).toList();
-        for (Table table : TABLES) {
-            Keys named = reads.keys(table);
-            for (int i = 0; i < named.count(); i++) {
-                reads.follow(table, reads.copy(named, i), named.length(i));
-            }
+    /** Reads what a frame of queries will. Returns false if only answering them can tell all of that. */
+    boolean fetch(byte[] queries) {
+        Decoder in = new Decoder(queries);
+        for (Frames.open(in); in.hasMore();) {
+            boolean foreseen = switch (Frames.QUERIES.read(in)) {
+                case Query.OutlineOf(String id) -> {
+                    addAccount(id);
+                    yield !outlook.holds();
+                }
+                case Query.Find find -> foreseeState(find.id().position());
+                case Query.FindKey find -> foreseeState(rows.positionOf(find.key(), find.claimTime()));
+                default -> false;
+            };
+            if (!foreseen) return false;
         }
-        return unforeseen;
-    }
-
-    /** Reads a row. An idempotency key that is known already leads on to its first answer. */
-    private void follow(Table table, byte[] row, int length) {
-        if (!store.find(table, row, length, found)) return;
-        if (table == Table.CLAIMS) isWarm(positionOf(RowKeys.keyOf(Arrays.copyOf(row, length)), 0), mayWait);
-        if (table == Table.RESULTS) isWarm(positionIn(Arrays.copyOf(row, length)), mayWait);
-    }
-
-    /** Copies a named key to the start of an array, which it returns. */
-    private byte[] copy(Keys named, int index) {
-        if (key.length < named.length(index)) key = new byte[named.length(index)];
-        System.arraycopy(named.bytes(), named.offset(index), key, 0, named.length(index));
-        return key;
-    }
-
-    private Missing missing() {
-        if (missing == null) missing = new Missing(new ArrayList<>(), new ArrayList<>());
-        return missing;
+        rows.fetch();
+        return true;
     }
 
     private void add(Command command) {
-        blocked = false;
-        if (!foresee(command) || blocked) missing().commands.add(command);
+        rows.blocked = false;
+        if (!foresee(command) || rows.blocked) unnamed.add(command);
     }
 
-    private void add(KeyedCommand command, Territory.Tenure tenure, boolean parked) {
-        if (command.claims || tenure.mayHaveOwned(command.slot, command.claimTime)) {
-            keys(Table.CLAIMS).add(RowKeys.key(key, command.slot, command.keyHigh, command.keyLow), 0,
-                    RowKeys.KEY_BYTES);
+    private void add(KeyedCommand command) {
+        if (command.claims || outlook.tenure().mayHaveOwned(command.slot, command.claimTime)) {
+            rows.add(Table.CLAIMS, RowKeys.key(key, command.slot, command.keyHigh, command.keyLow), RowKeys.KEY_BYTES);
         }
         if (!command.claims) {
-            keys(Table.RESULTS).add(RowKeys.result(key, command.claimTime, command.keyHigh, command.keyLow), 0,
+            rows.add(Table.RESULTS, RowKeys.result(key, command.claimTime, command.keyHigh, command.keyLow),
                     RowKeys.RESULT_BYTES);
         }
-        if (parked) add(Table.NOTICES, ParkedNotices.queueKey(command.key()));
-        add(command.aids);
-        if (command.pays) {
-            add(command.payment);
-        } else if (command.other != null) {
-            // No claim of this time can have lapsed or have a result, so a rehearsal gets as far as the order.
-            add(new Command.Execute(command.key(), Long.MAX_VALUE, command.other, List.of(), command.aids));
+        if (!command.aids.isEmpty()) add(command.aids);
+        if (command.pays) add(command.payment);
+        if (command.other != null) add(execution(command, command.other));
+        if (outlook.parked() && mayHaveParked(command.key()) && command.hasOrder()) {
+            rehearsed.add(execution(command, command.other != null ? command.other : command.payment.order()));
         }
+    }
+
+    /** No claim of its time can have lapsed or have a result, so a rehearsal gets as far as the order. */
+    private static Command execution(KeyedCommand command, Order order) {
+        return new Command.Execute(command.key(), Long.MAX_VALUE, order, List.of(), command.aids);
+    }
+
+    private boolean mayHaveParked(KeyHash hash) {
+        byte[] queue = ParkedNotices.queueKey(hash);
+        rows.blocked = false;
+        boolean may = rows.row(Table.NOTICES, queue) != null || rows.row(Table.PARKED, RowKeys.key(hash)) != null
+                || rows.blocked;
+        if (may) {
+            rows.add(Table.NOTICES, queue);
+            rows.add(Table.PARKED, RowKeys.key(hash));
+        }
+        return may;
     }
 
     private void add(PaymentOrder payment) {
         addAccount(payment.bytes, payment.customerFrom, payment.customerLength);
+        if (spansOnDisk) rows.add(Table.SPANS, key, RowKeys.SLOT_BYTES + payment.customerLength);
+        if (mayHaveHolds()) {
+            debit(new String(payment.bytes, payment.customerFrom, payment.customerLength, StandardCharsets.UTF_8),
+                    payment.amount);
+        }
         addAccount(payment.bytes, payment.merchantFrom, payment.merchantLength);
-        if (payment.currency.equals(currency)) return;
-        currency = payment.currency;
-        addAccount(Accounts.fees(currency));
+        if (!payment.currency.equals(currency)) {
+            currency = payment.currency;
+            fees = RowKeys.account(Accounts.fees(currency));
+            feesNamed = false;
+        }
+        if (feesNamed) return;
+        feesNamed = true;
+        rows.add(Table.ACCOUNTS, fees);
+        addDebt(fees, fees.length);
     }
 
     /** Like the other methods of this name, it returns whether it could name everything. */
     private boolean foresee(Order order) {
         switch (order) {
-            case Order.Transfer transfer -> List.of(transfer.from(), transfer.to()).forEach(this::addAccount);
-            case Order.Hold hold -> List.of(hold.customer(), hold.merchant()).forEach(this::addAccount);
-            case Order.Legs legs -> legs.legs().forEach(leg -> addAccount(leg.account()));
+            case Order.Transfer transfer -> {
+                addAccount(transfer.from(), transfer.amount());
+                addAccount(transfer.to());
+            }
+            case Order.Hold hold -> {
+                addAccount(hold.customer(), hold.amount());
+                addAccount(hold.merchant());
+                holdersDebits.putIfAbsent(hold.customer(), hold.amount());
+            }
+            case Order.Legs legs -> legs.legs().forEach(leg -> addAccount(leg.account(), -leg.amount()));
             default -> {
                 return order.subject() != null && foreseePosting(order.subject().position());
             }
@@ -199,25 +221,34 @@ final class ReadSet {
             }
             case Command.Deliver deliver -> {
                 add(deliver.aids());
-                return foresee(deliver.payment().position(), Payments.onlyConfirms(deliver.notice()));
+                return foresee(deliver.payment().position(), deliver.payment(), deliver.notice());
             }
             case Command.DeliverByKey deliver -> {
                 KeyHash hash = KeyHash.of(sha256, deliver.key());
                 add(deliver.aids());
-                add(Table.NOTICES, ParkedNotices.queueKey(hash));
-                return foresee(positionOf(hash, deliver.claimTime()), Payments.onlyConfirms(deliver.notice()));
+                long position = rows.positionOf(hash, deliver.claimTime());
+                if (position != 0) return foresee(position, null, deliver.notice());
+                ClaimRow claim = deliver.claimTime() == 0 ? rows.claimOf(hash) : null;
+                boolean passedOn = claim != null && claim.claim().shard() != outlook.tenure().shard();
+                return passedOn || (areMattersResident() && store.isResident(Table.NOTICES)
+                        && store.isResident(Table.PARKED));
             }
             case Command.Create create -> {
+                add(create.aids());
                 addAccount(create.definition().id());
                 addAccount(Accounts.funding(create.definition().currency()));
             }
             case Command.Join join -> addAccount(join.account());
             case Command.Invite invite -> addAccount(invite.account());
             case Command.Open open -> addAccount(open.opening().account());
-            case Command.Gather gather -> addAccount(gather.account());
+            case Command.Gather gather -> addAccount(gather.account(), ALL);
             case Command.Ask ask -> {
-                addAccount(ask.need().account());
+                add(ask.aids());
+                addAccount(ask.need().account(), ALL);
                 addAccount(Accounts.owed(ask.need().account()));
+            }
+            case Command.Tick _ -> {
+                return outlook.idle().getAsBoolean();
             }
             default -> {
                 return false;
@@ -226,64 +257,53 @@ final class ReadSet {
         return true;
     }
 
-    /** For a notice about a payment. */
-    private boolean foresee(long position, boolean onlyConfirms) {
-        if (!onlyConfirms) return foreseePosting(position);
-        if (isWarm(position, mayWait)) add(Table.STATES, RowKeys.position(position));
-        return true;
+    /** For a notice about a payment, which names its id or else its key. */
+    private boolean foresee(long position, @Nullable TransactionId id, Notice notice) {
+        byte[] record = Payments.onlyConfirms(notice) ? rows.record(position) : null;
+        boolean plain = record != null && head.read(new Decoder(record)).isPayment && (id == null || head.isNamedBy(id))
+                && position > outlook.overduePosition() && sequel(position) == null;
+        return plain || (foreseePosting(position) && areMattersResident());
     }
 
-    /** For a command that may post to the accounts of an earlier transaction. */
+    /** For a command that may post to the accounts of an earlier transaction, or raise a matter about it. */
     private boolean foreseePosting(long position) {
-        if (!isWarm(position, false)) return true;
-        byte[] record = store.read(position);
-        if (record[0] == ShortRecords.SUCCESS) return true;
+        byte[] record = rows.record(position);
+        if (record == null || record[0] == ShortRecords.SUCCESS) return areMattersResident();
         Transaction earlier = Transaction.CODEC.decode(record);
-        earlier.entries().forEach(entry -> addAccount(entry.account()));
+        for (Entry entry : earlier.entries()) {
+            addAccount(entry.account(), Math.abs(entry.amount()));
+            // A debit that cannot be refused may have to borrow.
+            if (!store.isResident(Table.ACCOUNTS)) addAccount(Accounts.owed(entry.account()));
+        }
         if (earlier.cause() instanceof Cause.Hold hold) {
             List.of(hold.customer(), hold.merchant(), Accounts.fees(hold.currency())).forEach(this::addAccount);
         } else if (earlier.cause() instanceof Cause.Payment) {
-            addAccount(Accounts.disputes(earlier.entries().getFirst().currency()));
+            String disputes = Accounts.disputes(earlier.entries().getFirst().currency());
+            addAccount(disputes);
+            if (!store.isResident(Table.ACCOUNTS)) addAccount(Accounts.owed(disputes));
         }
-        byte[] sequel = row(Table.STATES, RowKeys.position(position));
-        return sequel == null || !(SEQUELS.decode(sequel) instanceof Sequel.Totalled totalled)
-                || totalled.state().parts() == 0;
+        Sequel sequel = sequel(position);
+        return (!hasParts(sequel) || store.isResident(Table.PAYMENT_PARTS))
+                && (!(earlier.cause() instanceof Cause.Payment) || areMattersResident());
     }
 
-    /** The position of a key's transaction, or 0 if it has none here, or if the way to it is not in memory. */
-    private long positionOf(KeyHash hash, long knownClaimTime) {
-        byte[] claim = row(Table.CLAIMS, RowKeys.key(hash));
-        ClaimRow claimed = claim == null ? null : ClaimRow.CODEC.decode(claim);
-        if (claimed != null && claimed.position() != 0
-                && (knownClaimTime == 0 || claimed.positionFor(knownClaimTime) != 0))
-            return claimed.position();
-        long claimTime = claimed != null && knownClaimTime == 0 ? claimed.claim().time() : knownClaimTime;
-        return claimTime == 0 ? 0 : positionIn(RowKeys.result(claimTime, hash.digest()));
+    /** For a look-up of a transaction. */
+    private boolean foreseeState(long position) {
+        return rows.record(position) == null || !hasParts(sequel(position));
     }
 
-    private long positionIn(byte[] resultRow) {
-        byte[] result = row(Table.RESULTS, resultRow);
-        return result == null ? 0 : RESULTS.decode(result).position();
+    private @Nullable Sequel sequel(long position) {
+        byte[] sequel = rows.row(Table.STATES, RowKeys.position(position));
+        return sequel == null ? null : SEQUELS.decode(sequel);
     }
 
-    /** Whether the journal has a record that may be read now. With {@code read}, it is read. */
-    private boolean isWarm(long position, boolean read) {
-        if (position < 1 || position > store.lastPosition()) return false;
-        if (!mayWait && !store.prefetchRecord(position)) {
-            blocked = true;
-            return false;
-        }
-        if (read) store.read(position);
-        return true;
+    private static boolean hasParts(@Nullable Sequel sequel) {
+        return sequel instanceof Sequel.Totalled totalled && totalled.state().parts() > 0;
     }
 
-    /** A row, or null if there is none or it may not be waited for. */
-    private byte @Nullable [] row(Table table, byte[] row) {
-        single.clear();
-        single.add(row, 0, row.length);
-        if (mayWait || store.prefetch(table, single)) return store.get(table, row);
-        blocked = true;
-        return null;
+    /** The rows of matters are found by their words, which only the rules know. */
+    private boolean areMattersResident() {
+        return store.isResident(Table.EXCEPTIONS);
     }
 
     private void add(List<Aid> aids) {
@@ -292,24 +312,50 @@ final class ReadSet {
         }
     }
 
-    /** Adds an account with its span, which a payment needs only when it lacks rights. */
-    private void addAccount(String id) {
-        byte[] row = RowKeys.account(id);
-        add(Table.ACCOUNTS, row);
-        add(Table.SPANS, row);
+    private void addAccount(String id, long debit) {
+        addAccount(id);
+        if (debit > 0 && mayHaveHolds()) debit(id, debit);
     }
 
+    /** Adds an account with its span. */
+    private void addAccount(String id) {
+        byte[] row = RowKeys.account(id);
+        rows.add(Table.ACCOUNTS, row);
+        if (spansOnDisk) rows.add(Table.SPANS, row);
+        addDebt(row, row.length);
+    }
+
+    /** Leaves the account's key at the start of {@link #key}. */
     private void addAccount(byte[] id, int from, int length) {
         if (key.length < RowKeys.SLOT_BYTES + length) key = new byte[RowKeys.SLOT_BYTES + length];
         RowKeys.account(key, SlotMap.slotOf(id, from, length), id, from, length);
-        keys(Table.ACCOUNTS).add(key, 0, RowKeys.SLOT_BYTES + length);
+        rows.add(Table.ACCOUNTS, key, RowKeys.SLOT_BYTES + length);
+        addDebt(key, RowKeys.SLOT_BYTES + length);
     }
 
-    private void add(Table table, byte[] row) {
-        keys(table).add(row, 0, row.length);
+    /** An account that owes repays from whatever it gets. */
+    private void addDebt(byte[] account, int length) {
+        if (!outlook.owes().test(RowKeys.slotOf(account))) return;
+        String id = new String(account, RowKeys.SLOT_BYTES, length - RowKeys.SLOT_BYTES, StandardCharsets.UTF_8);
+        rows.add(Table.ACCOUNTS, RowKeys.account(Accounts.owed(id)));
     }
 
-    private Keys keys(Table table) {
-        return keys[table.ordinal()];
+    private boolean mayHaveHolds() {
+        return outlook.holds() || !holdersDebits.isEmpty();
+    }
+
+    /** An account that lacks funds looks for its expired holds. If its row is on disk, a worker is needed anyway. */
+    private void debit(String id, long amount) {
+        boolean wasBlocked = rows.blocked;
+        rows.blocked = false;
+        byte[] row = rows.row(Table.ACCOUNTS, RowKeys.account(id));
+        boolean mayLack = rows.blocked;
+        rows.blocked = wasBlocked;
+        if (row != null) {
+            holder.load(new Decoder(row));
+            mayLack = (holder.holds() || holdersDebits.containsKey(id)) && holder.lacks(
+                    holdersDebits.merge(id, amount, (sum, more) -> Math.min(sum, ALL - more) + more), true);
+        }
+        if (mayLack) rehearsed.add(new Command.Expire(id));
     }
 }

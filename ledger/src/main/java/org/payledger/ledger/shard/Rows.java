@@ -19,6 +19,10 @@ record Rows<V>(Store store, Table table, Codec<V> codec, Encoder encoder, Slice 
 
     /** @param next the key of the row after these, or empty */
     record Page<V>(List<Row<V>> rows, byte[] next) {
+        boolean isLast() {
+            return next.length == 0;
+        }
+
         <T> List<T> map(Function<Row<V>, T> mapper) {
             return rows.stream().map(mapper).toList();
         }

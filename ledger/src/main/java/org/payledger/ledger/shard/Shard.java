@@ -40,7 +40,7 @@ import org.payledger.ledger.store.StoreReader;
  * the first three throws, the replica must stop, so a frame must pass {@link FrameCheck} before it is logged.
  */
 public final class Shard {
-    private static final int DEBTORS_PER_SWEEP = 200;
+    
     private static final int MAX_CUTS = 512;
     private static final byte[] NO_REPLY = new byte[0];
 
@@ -80,8 +80,18 @@ public final class Shard {
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
-        store = new GuardedStore(rows);
-        opener = view -> new Shard(number, rules, genesis, new Overlay(view));
+        this(number, rules, genesis, rows, new GuardedStore(rows));
+        postings.debts.recall();
+        holds.recall();
+    }
+
+    /** A copy fetches nothing ahead, so it need not recall what it would take for that. */
+    private Shard(int number, LedgerRules rules, SlotMap genesis, Store rows, GuardedStore guarded) {
+        store = guarded;
+        opener = view -> {
+            Store overlay = new Overlay(view);
+            return new Shard(number, rules, genesis, overlay, new GuardedStore(overlay));
+        };
         header = new Header(store, rules);
         keyLifeMicros = rules.keyLifeMicros();
         territory = new Territory(number, genesis, store, header);
@@ -112,7 +122,7 @@ public final class Shard {
         accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
         replies = new Replies(header, journal, payments, holds);
-        prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves);
+        prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves, postings.debts, holds, overdue);
     }
 
     public Prefetcher prefetcher() {
@@ -400,10 +410,7 @@ public final class Shard {
             case Query.Status _ -> new Reply.Status(status());
             case Query.Anomalies list -> anomalies.list(list);
             case Query.GetRegister(String name) -> new Reply.Value(registers.get(name));
-            case Query.Debtors(byte[] cursor) -> {
-                Rows.Page<Rows.Present> page = postings.debts.page(cursor, _ -> true, DEBTORS_PER_SWEEP);
-                yield new Reply.Names(page.map(row -> RowKeys.accountOf(row.key())), page.next());
-            }
+            case Query.Debtors(byte[] cursor) -> postings.debts.page(cursor);
             case Query.IdleParts(byte[] cursor) -> spans.idleParts(cursor);
             case Query.ParkedKeys(byte[] cursor) -> early.due(cursor);
             case Query.ParkedNotices parked -> early.read(parked);

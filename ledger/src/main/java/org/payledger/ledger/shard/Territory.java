@@ -19,7 +19,7 @@ final class Territory {
      *
      * @param since no slot has left since this time. It is not stored, and only saves look-ups that would find nothing
      */
-    record Tenure(BitSet owned, long since) {
+    record Tenure(int shard, BitSet owned, long since) {
         boolean owns(int slot) {
             return owned.get(Math.clamp(slot, 0, SlotMap.SLOTS - 1));
         }
@@ -99,6 +99,6 @@ final class Territory {
         for (int slot = 0; slot < SlotMap.SLOTS; slot = endOfRange(slot)) {
             owned.set(slot, endOfRange(slot), state.map.shardOf(slot) == shard);
         }
-        return new Tenure(owned, header.clock);
+        return new Tenure(shard, owned, header.clock);
     }
 }

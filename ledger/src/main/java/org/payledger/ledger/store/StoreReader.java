@@ -38,6 +38,11 @@ public interface StoreReader {
         prefetch(table, copies);
     }
 
+    /** Whether every look-up and scan of a table is answered from memory, on the shard's own thread. */
+    default boolean isResident(Table table) {
+        return true;
+    }
+
     /** Visits the rows whose key is at least {@code from}, in unsigned byte order, until the visitor stops. */
     void scan(Table table, byte[] from, RowVisitor visitor);
 

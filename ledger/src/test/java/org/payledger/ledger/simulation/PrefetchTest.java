@@ -41,9 +41,7 @@ final class PrefetchTest {
             }
         }
         assertThat(reads).isGreaterThan(10_000);
-        // Debts, expired holds and parked notices lead to rows that only applying the command can name.
-        assertThat(waits).doesNotContainKeys("CLAIMS", "RESULTS", "STATES", "SPANS", "PAYMENT_PARTS");
-        assertThat(waits.values().stream().mapToInt(Integer::intValue).sum()).isLessThan(reads / 100);
+        assertThat(waits).isEmpty();
     }
 
     private void replay(World world, int number) {
@@ -112,6 +110,11 @@ final class PrefetchTest {
                 }
             }
             return warm;
+        }
+
+        @Override
+        public boolean isResident(Table table) {
+            return false;
         }
 
         @Override

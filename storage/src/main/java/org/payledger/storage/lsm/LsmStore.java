@@ -63,6 +63,11 @@ final class LsmStore implements DurableStore {
     }
 
     @Override
+    public boolean isResident(Table table) {
+        return forest.reader.isResident(table);
+    }
+
+    @Override
     public boolean prefetchRecord(long position) {
         return forest.reader.prefetchRecord(position);
     }

@@ -56,6 +56,11 @@ final class LsmView implements StoreReader {
     }
 
     @Override
+    public boolean isResident(Table table) {
+        return trees[table.ordinal()].isResident();
+    }
+
+    @Override
     public void scan(Table table, byte[] from, RowVisitor visitor) {
         requireOpen();
         trees[table.ordinal()].scan(from, visitor);

@@ -143,6 +143,11 @@ final class TreeReader {
         return suspects == 0;
     }
 
+    /** Whether the writer needs no run for a look-up or a scan. */
+    boolean isResident() {
+        return active.resident && (pin != null || active.all() != null);
+    }
+
     void scan(byte[] from, RowVisitor visitor) {
         // A view may wait for the disk, and the runs are in order already.
         KeyList all = pin == null ? active.all() : null;

@@ -1,0 +1,24 @@
+package org.payledger.ledger.shard;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.payledger.ledger.protocol.SuccessNotice;
+
+/**
+ * What a shard's state says about where a command may lead, beyond the rows that it names.
+ *
+ * @param parked whether any key has notices waiting for it
+ * @param holds whether any hold may be open
+ * @param overduePosition up to where payments may be listed as overdue
+ * @param owes whether any account of a slot may owe
+ * @param pending whether a notice is known to read nothing
+ * @param idle whether a tick is known to have nothing to do
+ */
+record Outlook(Territory.Tenure tenure, boolean parked, boolean holds, long overduePosition, IntPredicate owes,
+        Predicate<SuccessNotice> pending, BooleanSupplier idle) {
+    /** The same for another thread, which must not ask the shard. */
+    Outlook forWorker(boolean anyDebts) {
+        return new Outlook(tenure, parked, holds, overduePosition, _ -> anyDebts, _ -> false, () -> false);
+    }
+}
