@@ -214,14 +214,6 @@ public final class Decoder {
         return (int) length;
     }
 
-    /** Passes over up to seven bytes, but only if they are all zero. */
-    public boolean skipZeros(int count) {
-        boolean zeros = count <= end - at && at <= bytes.length - Long.BYTES
-                && (long) Encoder.LONGS.get(bytes, at) >>> (Long.SIZE - count * Byte.SIZE) == 0;
-        if (zeros) at += count;
-        return zeros;
-    }
-
     /** Passes over some bytes, and returns the index of the first. */
     public int skip(int length) {
         if (length > end - at) throw new MalformedException("ends early, at byte " + end);

@@ -100,12 +100,6 @@ public final class Encoder {
         size += Long.BYTES;
     }
 
-    /** Writes up to eight bytes of zero. */
-    public void writeZeros(int count) {
-        writeFixed(0);
-        size -= Long.BYTES - count;
-    }
-
     /** Writes a small value as twice itself, and any other as 1 followed by its two's complement. */
     public void writeExact(Exact value) {
         writeExact(value.high(), value.low());

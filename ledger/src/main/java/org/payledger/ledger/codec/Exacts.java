@@ -23,6 +23,10 @@ public final class Exacts {
         return halves[2 * place + 1];
     }
 
+    public boolean fitsLong(int place) {
+        return high(place) == low(place) >> 63;
+    }
+
     public int signum(int place) {
         return Exact.signum(high(place), low(place));
     }

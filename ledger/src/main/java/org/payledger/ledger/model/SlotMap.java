@@ -1,5 +1,8 @@
 package org.payledger.ledger.model;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +16,11 @@ import java.util.stream.IntStream;
  */
 public record SlotMap(long version, int shards, List<Range> ranges) {
     public static final int SLOTS = 1 << 14;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final long ONES = 0x0101_0101_0101_0101L;
+    private static final long COLONS = ':' * ONES;
+    private static final int FOURTH_POWER = 31 * 31 * 31 * 31;
 
     public record Range(int from, int shard) {}
 
@@ -40,27 +48,29 @@ public record SlotMap(long version, int shards, List<Range> ranges) {
 
     /** The slot of an account whose id is given in UTF-8. */
     public static int slotOf(byte[] id, int from, int length) {
-        int hash = 0;
-        int at = from;
         int end = from + length;
-        // Only ASCII with no colon hashes as its bytes do. Four are taken at once, since each step waits for the last.
-        int signs = 0;
-        for (; at <= end - 4; at += 4) {
-            signs |= unusual(id[at]) | unusual(id[at + 1]) | unusual(id[at + 2]) | unusual(id[at + 3]);
-            hash = 31 * 31 * 31 * 31 * hash + 31 * 31 * 31 * id[at] + 31 * 31 * id[at + 1] + 31 * id[at + 2]
-                    + id[at + 3];
+        int hash = 0;
+        long signs = 0;
+        // This is the hash of a String, eight bytes at a time. The first word is the short one: its zeros add nothing.
+        for (int at = from, count = ((length - 1) & 7) + 1; at < end; at += count, count = Long.BYTES) {
+            long word = wordAt(id, at, count);
+            signs |= word | ((word ^ COLONS) - ONES);
+            word = (word >>> 8 & 0x00FF_00FF_00FF_00FFL) * 31 + (word & 0x00FF_00FF_00FF_00FFL);
+            word = (word >>> 16 & 0x0000_FFFF_0000_FFFFL) * (31 * 31) + (word & 0x0000_FFFF_0000_FFFFL);
+            hash = (hash * FOURTH_POWER + (int) (word >>> 32)) * FOURTH_POWER + (int) word;
         }
-        for (; at < end; at++) {
-            signs |= unusual(id[at]);
-            hash = 31 * hash + id[at];
-        }
-        if (signs < 0) return slotOf(new String(id, from, length, StandardCharsets.UTF_8));
-        return slotOfHash(hash);
+        // Only ASCII with no colon hashes as its bytes do.
+        return (signs & (ONES << 7)) == 0
+                ? slotOfHash(hash)
+                : slotOf(new String(id, from, length, StandardCharsets.UTF_8));
     }
 
-    /** Negative for a colon, or a byte that is not ASCII. */
-    private static int unusual(byte character) {
-        return (character ^ ':') - 1;
+    private static long wordAt(byte[] bytes, int at, int count) {
+        if (at <= bytes.length - Long.BYTES) return (long) WORDS.get(bytes, at) >>> (Long.SIZE - count * Byte.SIZE);
+        long word = 0;
+        for (int i = at; i < at + count; i++)
+            word = word << Byte.SIZE | (bytes[i] & 0xFF);
+        return word;
     }
 
     private static int slotOfHash(int hash) {

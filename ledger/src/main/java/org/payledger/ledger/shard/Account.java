@@ -24,8 +24,6 @@ final class Account {
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
-    /** A row has two stretches of this many numbers, which are all zero in most accounts. */
-    private static final int SELDOM_SET = 5;
     // The places of its sums, which are in the order of the row.
     private static final int BORROWED = 0;
     private static final int REPAID = 1;
@@ -41,6 +39,7 @@ final class Account {
     /** The next account with the same hash, in {@link AccountBook}. */
     @Nullable
     Account sibling;
+    int chain;
     AccountKind kind = AccountKind.CUSTOMER;
     String currency = "";
     long lastPosition;
@@ -54,8 +53,6 @@ final class Account {
     int storedLength;
 
     private final Exacts sums = new Exacts(SCRATCH + 1);
-    /** How much of the stored row, from its start, tells the present kind, currency and role; 0 if they have changed. */
-    int headLength;
     private int era;
     private boolean atHome;
     private long created;
@@ -107,60 +104,82 @@ final class Account {
         setRole(role);
     }
 
-    /** Takes a stored row, which must fill the decoder. */
+    /** Takes a stored row of either form, which must fill the decoder. */
     void load(Decoder in) {
         int from = in.position();
+        if (in.skipIf(ShortAccountRow.MARK)) loadShort(in);
+        else
+            loadFull(in);
+        in.requireEnd();
+        stored(in.array(), from, in.position() - from);
+    }
+
+    /** Reads what follows the mark of a {@link ShortAccountRow}. */
+    void loadShort(Decoder in) {
+        kind = in.readConstant(KINDS);
+        currency = in.readString();
+        created = since = in.readFixed();
+        openingBalance = epoch = in.readFixed();
         sums.clear();
+        sums.set(CREDITS, in.readFixed());
+        sums.set(DEBITS, in.readFixed());
+        lastTime = in.readFixed();
+        long last = in.readFixed();
+        lastPosition = last >>> ShortAccountRow.POSITION_SHIFT;
+        unmarked = (int) (last >>> Byte.SIZE) & 0xFF;
+        int role = (int) last & 0xFF;
+        if (role > PHASES.length) throw new MalformedException("an account has an unknown role");
+        atHome = role == 0;
+        if (!atHome) phase = PHASES[role - 1];
+        creditLimit = era = links = activeLinks = 0;
+    }
+
+    private void loadFull(Decoder in) {
         kind = in.readConstant(KINDS);
         currency = in.readString();
         atHome = in.skipIf(AT_HOME);
         if (atHome) {
             created = in.readLong();
             openingBalance = in.readLong();
-            boolean plain = in.skipZeros(SELDOM_SET);
-            creditLimit = plain ? 0 : in.readLong();
-            if (!plain) sums.read(in, BORROWED, REPAID);
-            links = plain ? 0 : in.readInt();
-            activeLinks = plain ? 0 : in.readInt();
+            creditLimit = in.readLong();
+            sums.read(in, BORROWED, REPAID);
+            links = in.readInt();
+            activeLinks = in.readInt();
         } else if (in.skipIf(AWAY)) {
             setAway(in.readConstant(PHASES), in.readLong(), in.readLong());
         } else {
             throw new MalformedException("an account has an unknown role");
         }
-        headLength = in.position() - from;
-        sums.read(in, CREDITS, DEBITS);
-        era = 0;
-        if (!in.skipZeros(SELDOM_SET)) {
-            sums.read(in, RESERVED, RELEASED);
-            era = in.readInt();
-            sums.read(in, GIVEN, RECEIVED);
-        }
+        sums.read(in, CREDITS, RELEASED);
+        era = in.readInt();
+        sums.read(in, GIVEN, RECEIVED);
         lastPosition = in.readLong();
         lastTime = in.readLong();
         unmarked = in.readInt();
-        in.requireEnd();
-        stored(in.array(), from, in.position() - from);
+    }
+
+    /** Writes its row as a {@link ShortAccountRow} if that can hold it, and otherwise in full. */
+    void write(Encoder out) {
+        boolean fits = creditLimit == 0 && era == 0 && (!atHome || links == 0) && sums.areZero(BORROWED, REPAID)
+                && sums.areZero(RESERVED, RECEIVED) && sums.fitsLong(CREDITS) && sums.fitsLong(DEBITS);
+        if (!fits) {
+            writeFull(out);
+            return;
+        }
+        out.writeByte(ShortAccountRow.MARK);
+        out.writeByte(kind.ordinal());
+        out.writeString(currency);
+        out.writeFixed(atHome ? created : since);
+        out.writeFixed(atHome ? openingBalance : epoch);
+        out.writeFixed(sums.low(CREDITS));
+        out.writeFixed(sums.low(DEBITS));
+        out.writeFixed(lastTime);
+        out.writeFixed(lastPosition << ShortAccountRow.POSITION_SHIFT | (long) unmarked << Byte.SIZE
+                | (atHome ? 0 : phase.ordinal() + 1));
     }
 
     /** Writes the bytes of its {@link #row}. */
-    void write(Encoder out) {
-        if (headLength > 0) out.writeRaw(bytes, keyLength, headLength);
-        else
-            writeHead(out);
-        sums.write(out, CREDITS, DEBITS);
-        if (era == 0 && sums.areZero(RESERVED, RECEIVED)) {
-            out.writeZeros(SELDOM_SET);
-        } else {
-            sums.write(out, RESERVED, RELEASED);
-            out.writeInt(era);
-            sums.write(out, GIVEN, RECEIVED);
-        }
-        out.writeLong(lastPosition);
-        out.writeLong(lastTime);
-        out.writeInt(unmarked);
-    }
-
-    private void writeHead(Encoder out) {
+    void writeFull(Encoder out) {
         out.writeByte(kind.ordinal());
         out.writeString(currency);
         out.writeByte(atHome ? AT_HOME : AWAY);
@@ -173,6 +192,12 @@ final class Account {
             out.writeLong(epoch);
             out.writeLong(since);
         }
+        sums.write(out, CREDITS, RELEASED);
+        out.writeInt(era);
+        sums.write(out, GIVEN, RECEIVED);
+        out.writeLong(lastPosition);
+        out.writeLong(lastTime);
+        out.writeInt(unmarked);
     }
 
     /** Writes the bytes of its {@link #home}. */
@@ -219,7 +244,6 @@ final class Account {
 
     void setRole(AccountRow.Role role) {
         touched = true;
-        headLength = 0;
         atHome = role instanceof AccountRow.AtHome;
         switch (role) {
             case AccountRow.AtHome at -> {
@@ -250,7 +274,6 @@ final class Account {
     }
 
     void setHome(Home home) {
-        headLength = 0;
         created = home.created();
         openingBalance = home.openingBalance();
         creditLimit = home.creditLimit();

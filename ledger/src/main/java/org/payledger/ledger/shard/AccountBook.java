@@ -67,13 +67,14 @@ final class AccountBook {
     /** Finds an account by its id in UTF-8. */
     @Nullable
     Account find(byte[] id, int from, int length) {
-        for (Account account = chains[chainOf(id, from, length)]; account != null; account = account.sibling) {
+        int chain = chainOf(id, from, length);
+        for (Account account = chains[chain]; account != null; account = account.sibling) {
             if (account.isNamed(id, from, length)) return account;
         }
         Account account = spare(id, from, length);
         if (!store.find(Table.ACCOUNTS, account.bytes, account.keyLength, found)) return null;
         account.load(in.reset(found.bytes, found.offset, found.length));
-        return keep(account);
+        return keep(account, chain);
     }
 
     Account get(String id) {
@@ -106,7 +107,7 @@ final class AccountBook {
         byte[] text = id.getBytes(StandardCharsets.UTF_8);
         Account account = spare(text, 0, text.length);
         account.open(kind, currency, role);
-        return keep(account);
+        return keep(account, chainOf(text, 0, text.length));
     }
 
     /** A part whose home knows it in a later era is one that a forced quorum has lost. */
@@ -184,7 +185,7 @@ final class AccountBook {
 
     void forget() {
         for (int i = 0; i < loaded; i++) {
-            chains[chainOf(pool.get(i))] = null;
+            chains[pool.get(i).chain] = null;
         }
         loaded = 0;
         if (pool.size() > CHAINS) pool.subList(CHAINS, pool.size()).clear();
@@ -198,7 +199,9 @@ final class AccountBook {
 
     private void store(Account account) {
         out.truncate(0);
-        account.write(out);
+        if (header.follows(RuleVersion.V0_4)) account.write(out);
+        else
+            account.writeFull(out);
         if (account.isStoredAs(out.array(), out.size())) return;
         Checks.invariant(account.kind.unlimited() || !account.lacks(0, false), "no overdraft", account);
         if (account.owes() && account.rights().signum() > 0 && header.follows(RuleVersion.V0_4)) {
@@ -218,16 +221,12 @@ final class AccountBook {
     }
 
     /** Counts the spare account as loaded. */
-    private Account keep(Account account) {
-        int chain = chainOf(account);
+    private Account keep(Account account, int chain) {
+        account.chain = chain;
         account.sibling = chains[chain];
         chains[chain] = account;
         loaded++;
         return account;
-    }
-
-    private static int chainOf(Account account) {
-        return chainOf(account.bytes, RowKeys.SLOT_BYTES, account.keyLength - RowKeys.SLOT_BYTES);
     }
 
     private static int chainOf(byte[] id, int from, int length) {

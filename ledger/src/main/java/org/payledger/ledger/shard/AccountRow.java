@@ -1,6 +1,7 @@
 package org.payledger.ledger.shard;
 
 import java.util.List;
+import org.payledger.ledger.codec.ShortForm;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
@@ -15,6 +16,7 @@ import org.payledger.ledger.protocol.Sums;
  * @param lastPosition of its latest entry, from which {@code Entry.back} leads to all the others; 0 if it has none
  * @param unmarked how many entries it has had since its latest mark
  */
+@ShortForm(ShortAccountRow.class)
 public record AccountRow(AccountKind kind, String currency, Role role, Sums sums, Counters counters,
         long lastPosition, long lastTime, int unmarked) {
     public sealed interface Role {}

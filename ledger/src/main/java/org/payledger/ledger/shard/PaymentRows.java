@@ -1,14 +1,14 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.model.Fact;
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.TreeSet;
-import java.util.Set;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 

@@ -1,20 +1,20 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.store.Table;
-import org.payledger.ledger.protocol.SuccessNotice;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.function.IntPredicate;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.SuccessNotice;
 import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
 
 /**
  * Keeps a shard's thread from waiting for the disk. What a {@link ReadSet} cannot name is found by a <b>rehearsal</b>: a

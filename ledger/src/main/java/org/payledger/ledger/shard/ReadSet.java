@@ -1,7 +1,5 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.model.TransactionId;
-import org.payledger.ledger.model.RecordHead;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -18,10 +16,12 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Sequel;
 import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
+import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;

@@ -9,15 +9,14 @@ import org.payledger.ledger.codec.Encoder;
  */
 public final class ReplacedRows {
     /**
-     * Each note is a key, the old row, how many bytes of that the new row starts with, and the rest of the new row. A new
-     * account's old row is empty.
+     * Each note is a key, the old row and the new row. A new account's old row is empty.
      *
      * @param after the journal position after which they are complete
      * @param overflowed whether earlier ones were dropped for lack of space
      */
     public record Notes(long after, boolean overflowed, Encoder rows) {}
 
-    private static final int MAX_BYTES = 32 << 20;
+    private static final int MAX_BYTES = 48 << 20;
     private static final int FIRST_BYTES = 1 << 10;
     private static final long NOT_NOTING = -1;
 
@@ -38,8 +37,7 @@ public final class ReplacedRows {
         if (after == NOT_NOTING) return;
         notes.writeBytes(account.bytes, 0, account.keyLength);
         notes.writeBytes(account.bytes, account.keyLength, account.storedLength);
-        notes.writeInt(account.headLength);
-        notes.writeBytes(row.array(), account.headLength, row.size() - account.headLength);
+        notes.writeBytes(row.array(), 0, row.size());
     }
 
     /** Called whenever the clock moves, with the journal's last position. */

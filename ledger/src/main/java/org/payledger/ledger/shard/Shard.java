@@ -40,7 +40,7 @@ import org.payledger.ledger.store.StoreReader;
  * the first three throws, the replica must stop, so a frame must pass {@link FrameCheck} before it is logged.
  */
 public final class Shard {
-    
+
     private static final int MAX_CUTS = 512;
     private static final byte[] NO_REPLY = new byte[0];
 
@@ -122,7 +122,8 @@ public final class Shard {
         accounts = new AccountReads(territory, book, history, holds);
         registers = new Registers(store);
         replies = new Replies(header, journal, payments, holds);
-        prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves, postings.debts, holds, overdue);
+        prefetcher = new Prefetcher(this, rows, store, header, territory, journal, moves, postings.debts, holds,
+                overdue);
     }
 
     public Prefetcher prefetcher() {

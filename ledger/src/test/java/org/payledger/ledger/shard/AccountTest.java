@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.Sums;
@@ -32,7 +34,7 @@ final class AccountTest {
                     new Sums(sum(), sum(), sum(), sum()), new Counters(3, sum(), sum()), number(), number(), 31);
             account.load(new Decoder(ROWS.encode(row)));
             assertThat(account.row()).isEqualTo(row);
-            account.write(out);
+            account.writeFull(out);
             assertThat(out.take()).isEqualTo(ROWS.encode(row));
 
             Exact rights = row.sums().rights(row.counters()).add(Exact.valueOf(atHome ? home.creditLimit() : 0));
@@ -44,6 +46,48 @@ final class AccountTest {
             account.post(-amount / 2);
             assertThat(account.sums()).isEqualTo(row.sums().post(amount).post(-amount / 2));
         }
+    }
+
+    @Test
+    void aRowIsTheSameInWhicheverFormItIsWritten() {
+        Account account = new Account();
+        Encoder out = new Encoder(1);
+        int shortRows = 0;
+        for (int i = 0; i < 5000; i++) {
+            AccountRow.Role role = random.nextBoolean()
+                    ? new AccountRow.AtHome(new Home(number(), number(), seldom().low(), seldom(), seldom()), i % 9 / 8,
+                            0)
+                    : new AccountRow.Away(AccountRow.Phase.values()[i % 3], number(), number());
+            AccountRow row = new AccountRow(AccountKind.values()[i % 6], "EUR", role,
+                    new Sums(sum(), sum(), seldom(), seldom()), new Counters(i % 11 / 10, seldom(), seldom()),
+                    number() >>> 16, number(), i % 32);
+            account.load(new Decoder(ROWS.encode(row)));
+            account.write(out);
+            byte[] written = out.take();
+            if (written[0] == ShortAccountRow.MARK) shortRows++;
+            assertThat(ROWS.decode(written)).isEqualTo(row);
+            account.load(new Decoder(ROWS.encode(new AccountRow(AccountKind.FEES, "USD",
+                    new AccountRow.AtHome(new Home(1, 2, 3, sum(), sum()), 4, 5), new Sums(sum(), sum(), sum(), sum()),
+                    new Counters(6, sum(), sum()), 7, 8, 9))));
+            account.load(new Decoder(written));
+            assertThat(account.row()).isEqualTo(row);
+        }
+        assertThat(shortRows).isBetween(500, 4500);
+    }
+
+    @Test
+    void anIdHasTheSameSlotAsTextAndAsBytes() {
+        for (int i = 0; i < 20_000; i++) {
+            StringBuilder id = new StringBuilder(i % 50 == 0 ? "owed:" : "");
+            while (id.length() < i % 40)
+                id.append((char) random.nextInt(i % 7 == 0 ? 300 : 128));
+            byte[] bytes = ("ab" + id + "c".repeat(i % 9)).getBytes(StandardCharsets.UTF_8);
+            assertThat(SlotMap.slotOf(bytes, 2, bytes.length - 2 - i % 9)).isEqualTo(SlotMap.slotOf(id.toString()));
+        }
+    }
+
+    private Exact seldom() {
+        return random.nextInt(20) == 0 ? sum() : Exact.ZERO;
     }
 
     /** It holds with or without the compiler's help. */

@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,7 +21,7 @@ import org.payledger.ledger.store.Table;
  */
 final class Interval {
     /** The accounts of the last notes, about a hundred, are also looked up, to see that the store holds what was noted. */
-    private static final int LOOKED_UP_BYTES = 8 << 10;
+    private static final int LOOKED_UP_BYTES = 12 << 10;
 
     /** An account's first and last row. */
     private record Change(byte[] before, byte[] after) {}
@@ -37,9 +38,9 @@ final class Interval {
     private int keyLength;
     private int oldAt;
     private int oldLength;
-    private int sharedLength;
-    private int restAt;
-    private int restLength;
+
+    private int newAt;
+    private int newLength;
 
     Interval(ReplacedRows.Notes replaced, Findings findings) {
         this.findings = findings;
@@ -91,9 +92,9 @@ final class Interval {
         keyAt = in.skip(keyLength);
         oldLength = in.readLength();
         oldAt = in.skip(oldLength);
-        sharedLength = in.readInt();
-        restLength = in.readLength();
-        restAt = in.skip(restLength);
+
+        newLength = in.readLength();
+        newAt = in.skip(newLength);
         return true;
     }
 
@@ -103,8 +104,7 @@ final class Interval {
         after.name(bytes, keyAt, keyLength);
         if (oldLength == 0) before.clear();
         else if (!before.load(bytes, oldAt, oldLength)) return false;
-        if (sharedLength == 0) return after.load(bytes, restAt, restLength);
-        return after.loadAfterHead(before, sharedLength, bytes, restAt, restLength);
+        return after.load(bytes, newAt, newLength);
     }
 
     private void name(StoreReader end) {
@@ -120,13 +120,11 @@ final class Interval {
 
     private Map<String, Change> changesFrom(int offset) {
         Map<String, Change> changes = new LinkedHashMap<>();
-        Encoder row = new Encoder(128);
+        byte[] bytes = notes.array();
         for (in.rewind(offset); next();) {
-            row.writeRaw(notes.array(), oldAt, oldLength);
-            byte[] old = row.take();
-            row.writeRaw(old, 0, sharedLength);
-            row.writeRaw(notes.array(), restAt, restLength);
-            changes.merge(after.name(notes.array(), keyAt, keyLength).name(), new Change(old, row.take()),
+            changes.merge(after.name(bytes, keyAt, keyLength).name(), new Change(
+                    Arrays.copyOfRange(bytes, oldAt, oldAt + oldLength),
+                    Arrays.copyOfRange(bytes, newAt, newAt + newLength)),
                     (first, last) -> new Change(first.before, last.after));
         }
         return changes;

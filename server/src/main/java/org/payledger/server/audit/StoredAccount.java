@@ -10,6 +10,7 @@ import org.payledger.ledger.codec.MalformedException;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.protocol.Counters;
 import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.shard.ShortAccountRow;
 import org.payledger.ledger.store.Slice;
 
 /** Reads what the audit needs from the bytes of one {@link AccountRow} after another, and allocates nothing. */
@@ -20,8 +21,6 @@ final class StoredAccount {
     private static final AccountKind[] KINDS = AccountKind.values();
     private static final AccountRow.Phase[] PHASES = AccountRow.Phase.values();
 
-    /** A row has two stretches of this many numbers, which are all zero in most accounts. */
-    private static final int SELDOM_SET = 5;
     // The places of its sums. The figures come first, in their own order.
     private static final int CREDITS = Figure.CREDITS.ordinal();
     private static final int DEBITS = Figure.DEBITS.ordinal();
@@ -43,8 +42,6 @@ final class StoredAccount {
     private final Findings findings;
     private final Decoder in = new Decoder(new byte[0]);
     private long creditLimit;
-    /** The bytes of its kind, currency and role. */
-    private int headLength;
     private int era;
 
     StoredAccount(Findings findings) {
@@ -64,43 +61,38 @@ final class StoredAccount {
     /** Makes it an account that has no row yet. */
     void clear() {
         sums.clear();
-        headLength = 0;
     }
 
     /** Returns false, having made it a finding, if the bytes are no row. */
     boolean load(byte[] row, int from, int length) {
         try {
-            readHead(in.reset(row, from, length));
-            headLength = in.position() - from;
-            readRest(in);
+            if (in.reset(row, from, length).skipIf(ShortAccountRow.MARK)) readShort(in);
+            else
+                readFull(in);
+            in.requireEnd();
             return true;
         } catch (MalformedException _) {
-            return unreadable();
+            AccountRows.reportUnreadable(name(), findings);
+            return false;
         }
     }
 
-    /** The same, for a row that starts with so many bytes of another, which must be that one's head. */
-    boolean loadAfterHead(StoredAccount other, int sharedLength, byte[] rest, int from, int length) {
-        if (sharedLength != other.headLength) return unreadable();
-        kind = other.kind;
-        currency = other.currency;
-        atHome = other.atHome;
-        creditLimit = other.creditLimit;
-        links = other.links;
-        try {
-            readRest(in.reset(rest, from, length));
-            return true;
-        } catch (MalformedException _) {
-            return unreadable();
-        }
+    private void readShort(Decoder row) {
+        kind = row.readConstant(KINDS);
+        currency = row.readString();
+        row.skip(2 * Long.BYTES);
+        sums.clear();
+        sums.set(CREDITS, row.readFixed());
+        sums.set(DEBITS, row.readFixed());
+        row.skip(Long.BYTES);
+        long last = row.readFixed();
+        sums.set(Figure.LAST_POSITION.ordinal(), last >>> ShortAccountRow.POSITION_SHIFT);
+        if ((last & 0xFF) > PHASES.length) throw new MalformedException("an account has an unknown role");
+        atHome = (last & 0xFF) == 0;
+        creditLimit = links = era = 0;
     }
 
-    private boolean unreadable() {
-        AccountRows.reportUnreadable(name(), findings);
-        return false;
-    }
-
-    private void readHead(Decoder row) {
+    private void readFull(Decoder row) {
         kind = row.readConstant(KINDS);
         currency = row.readString();
         atHome = row.skipIf(AT_HOME);
@@ -109,30 +101,18 @@ final class StoredAccount {
         // A home's time of creation and opening balance, or another part's epoch and time of opening.
         row.readLong();
         row.readLong();
-        creditLimit = 0;
-        links = 0;
-        if (!atHome || row.skipZeros(SELDOM_SET)) return;
-        creditLimit = row.readLong();
+        creditLimit = atHome ? row.readLong() : 0;
         // What it has borrowed and repaid.
-        sums.read(row, SCRATCH, SCRATCH + 1);
-        links = row.readInt();
-        row.readInt();
-    }
-
-    private void readRest(Decoder row) {
-        sums.clear();
-        sums.read(row, CREDITS, DEBITS);
-        era = 0;
-        if (!row.skipZeros(SELDOM_SET)) {
-            sums.read(row, RESERVED, RELEASED);
-            era = row.readInt();
-            sums.read(row, GIVEN, RECEIVED);
-        }
+        if (atHome) sums.read(row, SCRATCH, SCRATCH + 1);
+        links = atHome ? row.readInt() : 0;
+        if (atHome) row.readInt();
+        sums.read(row, CREDITS, RELEASED);
+        era = row.readInt();
+        sums.read(row, GIVEN, RECEIVED);
         sums.set(Figure.LAST_POSITION.ordinal(), row.readLong());
         // The last entry's time, and the entries since the last mark.
         row.readLong();
         row.readInt();
-        row.requireEnd();
     }
 
     /** By how much it has used more than it had, or zero. */
