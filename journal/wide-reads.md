@@ -78,3 +78,47 @@ from 594 to 75 µs, in one run each.
   all would be blocked by one dead shard, and 0.2.0 left the home to the asker. But a popular account's home then gets a frame for
   every read. A sweeper now reads the home of an account that the asker remembers as wide, and each account joins whichever sweep
   follows its own home's answer.
+
+## Sweeping in turns
+
+The sections above describe 0.3.0. On the rebuilt node a merchant's read still took about twice as long as a payment, and all of them passed
+through the same few nodes. Three things changed:
+
+- **The home and the shards are asked at once.** A gateway remembers the accounts that it saw on most shards, up to 131,000 where it
+  was 256. A sweep asks every shard about them, and waits only for those that the home then names. Parts could already be added to an
+  outline that was read before or after them, so the proof is the same.
+- **Sweeps are 10 ms apart,** not 30, and are shared from 13 shards, not 25.
+- **Nodes take turns** of 200 ms. Nothing is remembered about a node that failed, since its turn soon ends, so the probing and shunning went.
+
+A trial build switched design every 17 s under one load: 96 one-core machines, 32 shards, and the mix at 25,000 payments a second through
+the client. There were 4,000 merchants, so that nearly all were wide, as after some minutes of the usual load. Each cell has two
+steps of 10 s, as p50/p99 in ms. A third round ran while the nodes were still compiling, with its steps out of line, and ranked them the same.
+
+| design | payments | merchant reads |
+|---|---|---|
+| Before: one sweeper, the home first, every 30 ms | 71/144, 73/144 | 166/252, 174/283 |
+| At once, every 10 ms, on one fixed node | 72/147, 72/137 | 108/174, 100/160 |
+| **The same, in turns** | 74/148, 72/135 | **107/181, 98/159** |
+| The same, straight to the leaders and not through the grid | 77/183, 75/169 | 130/251, 130/256 |
+| No sharing: each gateway asks every shard | 83/164, 79/150 | 87/160, 80/139 |
+| A quorum sweep at its best: the first two of each shard's three replicas | 80/160, 76/144 | 90/187, 84/155 |
+| Totals on three nodes, at their cheapest | 121/201, 116/191 | 32/66, 32/62 |
+
+The last two rows are [trials](trials/split-reads/README.md) that send the messages and give wrong answers, so real ones could only be slower.
+
+**The quorum sweep was not built.** It needs followers that commit entries between themselves, and a rule for which entries touch an
+account. Even without those waits it took 15 ms from the median and nothing from the p99, and it cost payments 4-6 ms. A simulation had promised
+a tenfold gain, but there only leaders stalled. Here a message waits at every hop, and all three replicas of a shard are at the end of the same
+path. The trial had no tree of collectors, which would save its messages and add a hop.
+
+**So a read still waits for the slowest of its shards.** That costs about a fifth over a payment's p99, on machines where a customer's read from
+one shard has a p99 of 90-97 ms. Nothing ran on more than 96 machines.
+
+Totals on three nodes make reads three times faster and payments 60% slower, which is the wrong way round for this product.
+
+With 8 shards on 24 machines at 12,000 a second, sharing lost. Merchant reads had a median of 61-64 ms unshared and 68-81 shared, in three
+steps each, and no difference in CPU or packets could be seen. Twelve shards is a guess between the two sizes.
+
+**Wrong guesses.** I expected the fan-out to be a large part of the mix's cost. Its frames ride in packets that leave anyway: with no fan-out at all,
+as in the last row, leaders were 52-57% busy against 60-61%. I also expected turns to lose, as each node would run the sweeping code cold. They
+did for the first minute or two only.

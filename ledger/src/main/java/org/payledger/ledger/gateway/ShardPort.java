@@ -29,13 +29,13 @@ public interface ShardPort {
         return out.take();
     }
 
-    /** From how many active parts an account is read by a sweeper. Among few shards that saves too little to wait for. */
-    default int wideParts(int shards) {
-        return shards < 25 ? Integer.MAX_VALUE : 4;
+    /** From how many active parts a read is {@linkplain #delegate delegated}. */
+    default int sharedFromParts() {
+        return Integer.MAX_VALUE;
     }
 
     /**
-     * Has the one node that sweeps for a slot answer a request through {@link Gateway#sweep}. It fails with
+     * Has the node whose turn it is to sweep for a slot answer a request through {@link Gateway#sweep}. It fails with
      * {@link Unavailable} when it gives up.
      */
     CompletableFuture<byte[]> delegate(int slot, byte[] request);

@@ -1,64 +1,110 @@
 package org.payledger.ledger.gateway;
 
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.Outline;
-import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
-/** Collects an account's active parts as their shards answer. It waits for no other shard. */
+/**
+ * Collects an account's outline and its parts, in any order. It waits only for the shards that the outline names, so
+ * another that is slow or down does not matter.
+ */
 final class Tally {
-    final List<Outline.Stop> stops;
-    final CompletableFuture<Tally> collected = new CompletableFuture<>();
+    final String account;
+    /** The completed outline, or empty if the account must be read again. */
+    final CompletableFuture<Optional<Outline>> result = new CompletableFuture<>();
+    private final SpanReads spans;
+    private final BitSet awaited = new BitSet();
+    private final Map<Integer, Throwable> failures = new HashMap<>();
+    private Reply.Shares.@Nullable Share[] shares = {};
+    private @Nullable Outline outline;
+    private List<Outline.Stop> stops = List.of();
+    /** How many of the stops, in order, have been seen to need no more waiting. */
+    private int passed;
+    private boolean reread;
 
-    private final String account;
-    private final Reply.Shares.@Nullable Share[] byShard;
-    private int unanswered;
-
-    /** The outline must have an active part. */
-    Tally(String account, Outline outline) {
+    Tally(String account, SpanReads spans) {
         this.account = account;
-        stops = outline.stops();
-        unanswered = stops.size();
-        byShard = new Reply.Shares.Share[1 + stops.stream().mapToInt(Outline.Stop::shard).max().orElseThrow()];
+        this.spans = spans;
     }
 
-    /** Asks a shard for its part of each tally, in one query. The future tells only that the query has ended. */
-    static CompletableFuture<?> read(Calls calls, int shard, List<Tally> tallies) {
-        List<String> accounts = new ArrayList<>(tallies.size());
-        for (Tally tally : tallies) {
-            accounts.add(tally.account);
-        }
-        return calls.readHeld(shard, new Query.SharesOf(accounts)).thenAccept(reply -> {
-            List<Reply.Shares.Share> shares = ((Reply.Shares) reply).shares();
-            for (int i = 0; i < tallies.size(); i++) {
-                Tally tally = tallies.get(i);
-                tally.byShard[shard] = shares.get(i);
-                if (--tally.unanswered == 0) tally.collected.complete(tally);
+    void await(int shard) {
+        awaited.set(shard);
+    }
+
+    void readHome() {
+        outline = null;
+        spans.outline(account).whenComplete((found, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            } else if (found.isPresent()) {
+                take(found.get());
+            } else {
+                result.complete(found);
             }
-        }).exceptionally(failure -> {
-            tallies.forEach(tally -> tally.collected.completeExceptionally(failure));
-            return null;
         });
     }
 
-    /**
-     * Adds the parts to an outline, which may have been read before or after them. The result is empty if the outline
-     * names a part that was not collected, or if the sum could hold a debit without the credit that paid for it.
-     */
-    Optional<Outline> complete(Outline outline) {
+    void take(Outline home) {
+        outline = home;
+        stops = home.stops();
+        passed = 0;
+        advance();
+    }
+
+    void take(int shard, Reply.Shares.Share share) {
+        if (shard >= shares.length) shares = Arrays.copyOf(shares, awaited.length());
+        shares[shard] = share;
+        awaited.clear(shard);
+        advance();
+    }
+
+    void fail(int shard, Throwable failure) {
+        failures.put(shard, failure);
+        awaited.clear(shard);
+        advance();
+    }
+
+    private void advance() {
+        Outline home = outline;
+        if (home == null || result.isDone()) return;
+        while (passed < stops.size() && !awaited.get(stops.get(passed).shard()))
+            passed++;
+        if (passed == stops.size()) add(home);
+    }
+
+    /** The sum is no good if it lacks a part, or could hold a debit without the credit that paid for it. */
+    private void add(Outline home) {
         Exact balance = Exact.ZERO;
         Exact held = Exact.ZERO;
-        for (Outline.Stop stop : outline.stops()) {
-            Reply.Shares.Share share = stop.shard() < byShard.length ? byShard[stop.shard()] : null;
-            if (share == null || !stop.counters().agreeWith(share.counters())) return Optional.empty();
+        for (Outline.Stop stop : stops) {
+            Reply.Shares.Share share = stop.shard() < shares.length ? shares[stop.shard()] : null;
+            if (share == null || !stop.counters().agreeWith(share.counters())) {
+                retry(failures.get(stop.shard()));
+                return;
+            }
             balance = balance.add(share.balance());
             held = held.add(share.held());
         }
-        return Optional.of(outline.completed(balance, held));
+        result.complete(Optional.of(home.completed(balance, held)));
+    }
+
+    /** If the home gave rights after it was read, as a busy merchant's often does, reading it alone is usually enough. */
+    private void retry(@Nullable Throwable failure) {
+        if (failure != null) {
+            result.completeExceptionally(failure);
+        } else if (reread) {
+            result.complete(Optional.empty());
+        } else {
+            reread = true;
+            readHome();
+        }
     }
 }

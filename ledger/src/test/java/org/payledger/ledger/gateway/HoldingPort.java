@@ -62,8 +62,8 @@ final class HoldingPort implements ShardPort {
     }
 
     @Override
-    public int wideParts(int shards) {
-        return port.wideParts(shards);
+    public int sharedFromParts() {
+        return port.sharedFromParts();
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Query;
 
-/** What reads may share at a sweeper, and what they may not. */
+/** What reads may share in a sweep, and what they may not. */
 final class SweepsTest extends LedgerScript {
     private final HoldingPort port = new HoldingPort(world.newPort());
     private final String shop = merchant(0);
@@ -35,10 +35,42 @@ final class SweepsTest extends LedgerScript {
 
     @Test
     void aReadDoesNotShareAReadOfTheHomeThatHasBegun() {
-        applied(payment(three, shop, 100, 0));
-        balance(shop);
-        assertThat(readAfterAPaymentWhileHolding(port.holdReply(0, Query.OutlineOf.class::isInstance), two))
+        makeWide();
+        assertThat(readAfterAPaymentWhileHolding(port.holdReply(0, Query.OutlineOf.class::isInstance), customer(0, 1)))
                 .isEqualTo(101);
+    }
+
+    @Test
+    void aWideAccountsHomeAndPartsAreAskedAtOnce() {
+        makeWide();
+        CompletableFuture<Runnable> home = port.hold(0, Query.OutlineOf.class::isInstance);
+        CompletableFuture<Long> read = read(shop);
+        Runnable release = world.await(home);
+        world.setReachable(2, false);
+        world.setReachable(3, false);
+        release.run();
+        assertThat(world.await(read)).isEqualTo(100);
+    }
+
+    @Test
+    void aWideAccountDoesNotNeedAShardOnWhichItHasNoPart() {
+        makeWide();
+        world.setReachable(1, false);
+        CompletableFuture<Long> read = read(shop);
+        world.pass(30_000);
+        assertThat(read).isCompletedWithValue(100L);
+    }
+
+    @Test
+    void aHomeThatIsReadLateDoesNotBringAPayoutWithoutTheCreditThatPaidForIt() {
+        makeWide();
+        CompletableFuture<Runnable> home = port.hold(0, Query.OutlineOf.class::isInstance);
+        CompletableFuture<Long> read = read(shop);
+        Runnable release = world.await(home);
+        applied(payment(two, shop, 150, 0));
+        applied(transfer(shop, "funding:USD", 250));
+        release.run();
+        assertThat(world.await(read)).isZero();
     }
 
     @Test
@@ -71,7 +103,7 @@ final class SweepsTest extends LedgerScript {
     }
 
     @Test
-    void aFullSweeperRefusesReadsAtOnceUntilItHasAnsweredSome() {
+    void aFullGatewayRefusesReadsAtOnceUntilItHasAnsweredSome() {
         applied(payment(three, shop, 100, 0));
         var gateway = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
         world.await(gateway.account(shop));
@@ -92,12 +124,14 @@ final class SweepsTest extends LedgerScript {
         world.setReachable(3, false);
         CompletableFuture<Long> stuck = read(shop);
         for (int sweep = 0; sweep < 4; sweep++) {
-            read(shop);
-            CompletableFuture<Long> unrelated = read(cafe);
-            world.pass(34_000);
-            assertThat(unrelated).isCompletedWithValue(7L);
+            for (int i = 0; i < 50; i++)
+                read(shop);
+            world.pass(10_000);
         }
-        assertThat(port.frames[3]).isEqualTo(2);
+        CompletableFuture<Long> unrelated = read(cafe);
+        world.pass(25_000);
+        assertThat(unrelated).isCompletedWithValue(7L);
+        assertThat(port.frames[3]).as("one for each sweep").isBetween(4, 6);
         assertThatThrownBy(() -> world.await(stuck)).isInstanceOf(Unavailable.class);
         world.setReachable(3, true);
         assertThat(balance(shop)).isEqualTo(100);
@@ -105,8 +139,7 @@ final class SweepsTest extends LedgerScript {
 
     @Test
     void aBurstOfReadsSharesTheFramesToTheHomeAndToEachPart() {
-        applied(payment(three, shop, 100, 0));
-        balance(shop);
+        makeWide();
         List<CompletableFuture<Long>> reads = Stream.generate(() -> read(shop)).limit(500).toList();
         assertThat(reads).allMatch(read -> world.await(read) == 100);
         assertThat(port.frames[0]).isBetween(1, 10);
@@ -114,13 +147,20 @@ final class SweepsTest extends LedgerScript {
     }
 
     @Test
-    void anAccountThatHasGoneQuietNoLongerGoesToTheSweeper() {
-        applied(payment(three, shop, 100, 0));
-        balance(shop);
+    void anAccountThatHasGoneQuietIsNoLongerSwept() {
+        makeWide();
         sweepAfter(LedgerRules.defaults(1).idleMicros());
         world.setReachable(3, false);
         assertThat(List.of(balance(shop), balance(shop))).containsOnly(100L);
         assertThat(port.frames[0]).isEqualTo(1);
+    }
+
+    /** Puts 100 on two more shards, and has the gateway see that. */
+    private void makeWide() {
+        applied(payment(two, shop, 40, 0));
+        applied(payment(three, shop, 60, 0));
+        balance(shop);
+        world.pass(20_000);
     }
 
     private long readAfterAPaymentWhileHolding(CompletableFuture<Runnable> held, String payer) {

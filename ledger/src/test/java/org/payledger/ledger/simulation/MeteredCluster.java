@@ -117,6 +117,11 @@ final class MeteredCluster {
         }
 
         @Override
+        public int sharedFromParts() {
+            return 4;
+        }
+
+        @Override
         public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
             String why = cause;
             CompletableFuture<byte[]> reply = new CompletableFuture<>();

@@ -47,7 +47,7 @@ public final class World {
     final List<SimulatedShard> shards = new ArrayList<>();
     Weather weather = Weather.CALM;
     SlotMap map;
-    int wideParts = Integer.MAX_VALUE;
+    int sharedFromParts = Integer.MAX_VALUE;
     Supplier<Gateway> sweeper = this::newGateway;
 
     /** A node that takes requests. Once it has crashed, nothing that it started goes any further. */
@@ -69,8 +69,8 @@ public final class World {
         }
 
         @Override
-        public int wideParts(int shardCount) {
-            return wideParts;
+        public int sharedFromParts() {
+            return sharedFromParts;
         }
 
         @Override
@@ -122,7 +122,7 @@ public final class World {
 
     /** From now on, this gateway sweeps for every account that has an active part. */
     public void sweepWith(Gateway gateway) {
-        wideParts = 1;
+        sharedFromParts = 1;
         sweeper = () -> gateway;
     }
 

@@ -2,6 +2,7 @@ package org.payledger.server.node;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.payledger.server.cluster.ClusterMap;
@@ -14,10 +15,21 @@ import org.payledger.server.routing.Routing;
 public final class MapChart implements Routing.Chart {
     private record Drawn(long version, Layout layout) {}
 
+    /** Among so few shards, a read's calls ride in frames that leave anyway, and sharing a sweep only adds a trip. */
+    private static final int FEW_SHARDS = 12;
+    private static final int SHARED_FROM_PARTS = 4;
+
     private final Maps maps;
+    private final IntUnaryOperator sharedFromParts;
     private volatile Drawn drawn;
 
     public MapChart(Maps maps) {
+        this(maps, shards -> shards <= FEW_SHARDS ? Integer.MAX_VALUE : SHARED_FROM_PARTS);
+    }
+
+    /** @param sharedFromParts for each number of shards */
+    public MapChart(Maps maps, IntUnaryOperator sharedFromParts) {
+        this.sharedFromParts = sharedFromParts;
         this.maps = maps;
         drawn = draw(maps.current());
     }
@@ -30,6 +42,11 @@ public final class MapChart implements Routing.Chart {
     @Override
     public int preferredLeaderOf(int shard) {
         return maps.current().preferredLeaderOf(shard);
+    }
+
+    @Override
+    public int sharedFromParts() {
+        return sharedFromParts.applyAsInt(maps.current().placements().size());
     }
 
     @Override

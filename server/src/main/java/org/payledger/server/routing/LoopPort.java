@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.server.host.Frame;
 
@@ -13,18 +13,18 @@ import org.payledger.server.host.Frame;
 final class LoopPort implements ShardPort {
     private final Loop loop;
     private final FrameSender frames;
-    private final SweeperClient sweepers;
-    private final Supplier<Layout> layout;
+    private final Network network;
+    private final Routing.Chart chart;
     private final Queue<Runnable> gathered = new ArrayDeque<>();
     private final Runnable dispatch = this::dispatch;
     private boolean dispatchDue;
     private long lastId;
 
-    LoopPort(Loop loop, FrameSender frames, SweeperClient sweepers, Supplier<Layout> layout) {
+    LoopPort(Loop loop, FrameSender frames, Network network, Routing.Chart chart) {
         this.loop = loop;
         this.frames = frames;
-        this.sweepers = sweepers;
-        this.layout = layout;
+        this.network = network;
+        this.chart = chart;
     }
 
     @Override
@@ -34,8 +34,13 @@ final class LoopPort implements ShardPort {
     }
 
     @Override
+    public int sharedFromParts() {
+        return chart.sharedFromParts();
+    }
+
+    @Override
     public CompletableFuture<byte[]> delegate(int slot, byte[] request) {
-        return sweepers.call(layout.get().sweepers(slot), request);
+        return SweepSender.send(network, loop, chart.layout().sweepers(slot, loop.wallMicros()), request);
     }
 
     @Override

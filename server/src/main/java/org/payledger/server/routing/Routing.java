@@ -20,6 +20,9 @@ public final class Routing {
         int preferredLeaderOf(int shard);
 
         Layout layout();
+
+        /** See {@link ShardPort#sharedFromParts}. */
+        int sharedFromParts();
     }
 
     private final Network network;
@@ -41,11 +44,11 @@ public final class Routing {
 
     /** Makes a port for a gateway that runs on a loop. */
     public ShardPort portOn(Loop loop) {
-        return new LoopPort(loop, new FrameSender(loop, leaders), new SweeperClient(network, loop), chart::layout);
+        return new LoopPort(loop, new FrameSender(loop, leaders), network, chart);
     }
 
     /** Starts to sweep for other nodes. */
     public void serveSweeps(BackgroundGateway background) {
-        SweeperClient.serve(network, request -> background.call(gateway -> gateway.sweep(request)));
+        SweepSender.serve(network, request -> background.call(gateway -> gateway.sweep(request)));
     }
 }

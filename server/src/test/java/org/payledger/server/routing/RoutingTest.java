@@ -54,6 +54,11 @@ final class RoutingTest {
             public Layout layout() {
                 return layout;
             }
+
+            @Override
+            public int sharedFromParts() {
+                return 1;
+            }
         };
         for (int node = 0; node < NODES; node++) {
             SimulatedProcess process = simulation.machine(node).start(1);
@@ -63,7 +68,7 @@ final class RoutingTest {
             var echo = new Echo(loop);
             ports.add(new Routing(process.network(), echo, echo, chart).portOn(loop));
             byte[] name = {(byte) node};
-            SweeperClient.serve(process.network(), _ -> completedFuture(name));
+            SweepSender.serve(process.network(), _ -> completedFuture(name));
         }
     }
 
@@ -171,29 +176,23 @@ final class RoutingTest {
     }
 
     @Test
-    void aSweepGoesPastASweeperThatIsDownOrSilent() {
-        List<Integer> sweepers = layout.sweepers(0);
-        assertThat(sweep(ofMillis(100))).isEqualTo(sweepers.getFirst());
-        processes.get(sweepers.getFirst()).pause();
-        assertThat(sweep(ofSeconds(1))).isEqualTo(sweepers.get(1));
-        simulation.machine(sweepers.get(1)).kill();
-        assertThat(sweep(ofMillis(300))).isEqualTo(sweepers.get(2));
-        processes.get(sweepers.getFirst()).resume();
-        simulation.scheduler().runFor(ofSeconds(5));
-        assertThat(sweep(ofMillis(100))).isEqualTo(sweepers.getFirst());
-        sweepers.forEach(node -> simulation.machine(node).kill());
-        assertThatThrownBy(() -> sweep(ofSeconds(4))).isInstanceOf(Unavailable.class);
+    void aReadGoesPastANodeThatIsDownOrSilentInItsTurnToSweep() {
+        assertThat(sweep(_ -> {}, ofMillis(100))).isZero();
+        assertThat(sweep(nodes -> processes.get(nodes.getFirst()).pause(), ofMillis(400))).isOne();
+        assertThat(sweep(nodes -> nodes.subList(0, 2).forEach(node -> simulation.machine(node).kill()), ofMillis(700)))
+                .isEqualTo(2);
+        assertThatThrownBy(() -> sweep(nodes -> nodes.forEach(node -> simulation.machine(node).kill()), ofSeconds(5)))
+                .isInstanceOf(Unavailable.class);
     }
 
     @Test
-    void aSweeperAndItsDeputiesLeadNothingAndShareNoCellOrZone() {
+    void everyNodeThatLeadsNothingTakesItsTurnToSweepAndNoZoneOrCellHoldsAllTheChoices() {
         Layout large = zoned(999);
-        for (int slot = 0; slot < 16; slot++) {
-            List<Integer> sweepers = large.sweepers(slot);
-            assertThat(sweepers).noneMatch(RoutingTest::leads);
-            assertThat(sweepers.stream().map(node -> node / 3).distinct()).hasSize(3);
-            assertThat(sweepers.stream().map(node -> node % 3).distinct()).hasSize(3);
-        }
+        List<List<Integer>> turns = IntStream.range(0, 666)
+                .mapToObj(turn -> large.sweepers(0, turn * Layout.TURN_MICROS)).toList();
+        assertThat(turns.stream().map(List::getFirst)).doesNotHaveDuplicates().noneMatch(RoutingTest::leads);
+        assertThat(turns).allMatch(nodes -> nodes.stream().map(node -> node / 3).distinct().count() > 1
+                && nodes.stream().map(node -> node % 3).distinct().count() > 1);
     }
 
     private static Layout zoned(int nodes) {
@@ -220,9 +219,14 @@ final class RoutingTest {
         return Duration.ofNanos(waits.stream().mapToLong(wait -> await(wait, ofSeconds(4))).max().orElseThrow());
     }
 
-    private int sweep(Duration limit) {
-        return simulation.await(processes.get(48).loops().first(), limit,
-                () -> ports.get(48).delegate(0, new byte[1]))[0];
+    /** Strikes the nodes that are to sweep in a new turn, and returns which of them answers a read. */
+    private int sweep(Consumer<List<Integer>> fault, Duration limit) {
+        Loop loop = processes.get(48).loops().first();
+        simulation.scheduler()
+                .runFor(Duration.ofNanos(1000 * (4 * Layout.TURN_MICROS - loop.wallMicros() % Layout.TURN_MICROS)));
+        List<Integer> nodes = layout.sweepers(0, loop.wallMicros());
+        fault.accept(nodes);
+        return nodes.indexOf((int) simulation.await(loop, limit, () -> ports.get(48).delegate(0, new byte[1]))[0]);
     }
 
     private CompletableFuture<byte[]> send(int node, int shard) {

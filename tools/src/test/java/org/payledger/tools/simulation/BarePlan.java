@@ -10,10 +10,11 @@ import org.payledger.tools.chaos.load.Population;
  * The sizes and settings of one run of {@link BareShards}.
  *
  * @param spareShards how many more stand by, with no slots
- * @param wideParts from how many parts an account is read by a sweeper
+ * @param sharedFromParts from how many parts an account is read by a sweeper
  * @param stories how many are told during the faults
  */
-record BarePlan(Theme theme, LedgerRules rules, int shards, int spareShards, int wideParts, boolean needlessMending,
+record BarePlan(Theme theme, LedgerRules rules, int shards, int spareShards, int sharedFromParts,
+        boolean needlessMending,
         Population people, int stories) {
     static final Duration LONG_STOP = Duration.ofDays(8);
     /** The latest frame arrives in 4 s, and the janitors need a few rounds after it. */

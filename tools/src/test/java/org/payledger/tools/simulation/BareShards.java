@@ -65,8 +65,8 @@ final class BareShards implements SimulatedLedger {
         }
 
         @Override
-        public int wideParts(int shardCount) {
-            return plan.wideParts();
+        public int sharedFromParts() {
+            return plan.sharedFromParts();
         }
 
         @Override

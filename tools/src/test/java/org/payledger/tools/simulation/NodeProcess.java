@@ -79,7 +79,8 @@ final class NodeProcess {
         maps = Maps.load(directory);
         cuts = new Cuts(directory.cuts());
         room = plan.faults().contains(Fault.LITTLE_ROOM) ? random.nextInt(1, 9) : 2048;
-        var chart = new MapChart(maps);
+        // Half the nodes share their sweeps, as those of a large cluster do.
+        var chart = id % 2 == 0 ? new MapChart(maps) : new MapChart(maps, _ -> 1);
         process.routeBy(() -> chart.layout().grid());
         Loops loops = process.loops();
         var consensus = new ConsensusOptions(directory.consensus(), witnessesOn(machine),
