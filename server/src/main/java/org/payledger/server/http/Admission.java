@@ -74,6 +74,7 @@ final class Admission {
     /** The same lines, in the order of their turns. */
     private final ArrayDeque<Line> turns = new ArrayDeque<>();
     private long underWay;
+    private long matchedRoom;
     private long startedInTurn;
     private double finishedLately;
     private long nowNanos;
@@ -132,7 +133,16 @@ final class Admission {
     }
 
     boolean hasRoom() {
-        return (!paced || nowNanos >= restedNanos) && underWay < Math.clamp((long) finishedLately, leastRoom, mostRoom);
+        return (!paced || nowNanos >= restedNanos) && underWay < Math.max(room(), matchedRoom);
+    }
+
+    /** Gives it at least the room that another has now. */
+    void match(Admission other) {
+        matchedRoom = other.room();
+    }
+
+    private long room() {
+        return Math.clamp((long) finishedLately, leastRoom, mostRoom);
     }
 
     /** May be stale when read from another thread. */

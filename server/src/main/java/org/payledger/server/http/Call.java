@@ -62,6 +62,10 @@ final class Call implements Head {
         return key;
     }
 
+    boolean hasHeaders() {
+        return headers != null;
+    }
+
     @Override
     public HttpMethod method() {
         return method;

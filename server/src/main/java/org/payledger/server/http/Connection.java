@@ -130,12 +130,13 @@ final class Connection implements Transport.Receiver {
     /** Starts or refuses the request that was in line, and those behind it that have waited for the same thing. */
     void takeTurn(Exchange first, boolean admitted) {
         long costBefore = underWayBytes;
+        boolean alone = first.isAside;
         Exchange next = first;
         for (int steps = 1; next != null; steps++) {
             if (admitted) start(next);
             else
                 answer(next, BUSY);
-            next = intake.parse();
+            next = alone ? null : intake.parse();
             if (next == null) break;
             boolean more = steps < TURN_STEPS && underWayBytes + outbox.heldBytes() - costBefore < Admission.TURN_BYTES;
             Admission lane = loop.admission(next.lane);
@@ -153,8 +154,11 @@ final class Connection implements Transport.Receiver {
 
     private void lineUp(Exchange exchange) {
         if (exchange.seeksKey) return;
-        loop.admission(exchange.lane).join(intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller,
-                exchange);
+        Admission lane = loop.admission(exchange.lane);
+        // A stream's payments must not wait behind its reads. Those that wait behind payments slow their sender instead.
+        if (!exchange.lane.grows && (!lane.hasRoom() || intake.hasSetAside()) && intake.setAside(exchange))
+            proceedSoon();
+        lane.join(intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller, exchange);
         loop.wake();
     }
 
@@ -221,9 +225,9 @@ final class Connection implements Transport.Receiver {
         int status = writer.load(exchange, response);
         int bytes = writer.bodyLength();
         exchange.answered = true;
-        exchange.release();
         exchange.endpoint.record(status, loop.readClock() - exchange.startNanos());
         intake.answered(exchange);
+        exchange.release();
         if (intake.isOpen()) {
             outbox.answer(exchange, writer);
             proceedSoon();

@@ -35,6 +35,8 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     Object caller = "";
     /** Whether the node is looking for an API key that it did not know when the head arrived. */
     boolean seeksKey;
+    /** Whether it waits for room while the calls behind it in its stream go on. */
+    boolean isAside;
     boolean keepAlive;
     boolean awaitsContinue;
     boolean isVersion10;
@@ -168,12 +170,21 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
      * @param lastReadBytes the size of the last answer to a read on its connection, which is the best guess at the next
      */
     int charge(int lastReadBytes) {
-        cost = OVERHEAD_BYTES + head().size() + BODY_WEIGHT * bodyLength + switch (lane) {
+        cost = headBytes() + BODY_WEIGHT * bodyLength + switch (lane) {
             case WRITES, NOTIFICATIONS -> 0;
             case READS, OPERATIONS, PUBLIC -> lastReadBytes;
             case LISTS, SCANS, BACKUPS -> PAGE_BYTES;
         };
         return cost;
+    }
+
+    int headBytes() {
+        return OVERHEAD_BYTES + head().size();
+    }
+
+    /** Whether it is a call with no body or headers, which would keep the bytes around them from the collector. */
+    boolean isBareCall() {
+        return head instanceof Call call && !call.hasHeaders() && bodyLength == 0;
     }
 
     /** Whether it asks for a stream, whose body is not its own. */

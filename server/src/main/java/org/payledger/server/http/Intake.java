@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Intake implements RequestReader.Sink {
     /** The socket is not read while this much waits to be parsed, or eight times as much of a body. */
     private static final int UNPARSED_BYTES = 32 << 10;
+    private static final int ASIDE_BYTES = 2 << 20;
 
     private final Connection connection;
     private final Outbox outbox;
@@ -22,6 +23,7 @@ final class Intake implements RequestReader.Sink {
     /** The whole request that has yet to start. */
     private @Nullable Exchange waiting;
     private @Nullable Problem turnedAway;
+    private long asideBytes;
     private boolean open = true;
     private boolean everRequested;
     private boolean lastRequestSeen;
@@ -69,7 +71,7 @@ final class Intake implements RequestReader.Sink {
     }
 
     boolean isWaiting(Exchange exchange) {
-        return exchange.equals(waiting);
+        return exchange.equals(waiting) || (exchange.isAside && open);
     }
 
     /** The request that is arriving or waiting. */
@@ -79,13 +81,32 @@ final class Intake implements RequestReader.Sink {
     }
 
     void started(Exchange exchange) {
-        waiting = null;
+        stopWaiting(exchange);
         if (exchange.opensStream()) stream = new CallReader(exchange.head());
     }
 
     void answered(Exchange exchange) {
-        if (isWaiting(exchange)) waiting = null;
+        stopWaiting(exchange);
         if (stream == null && !exchange.keepAlive) lastRequestSeen = true;
+    }
+
+    /** Lets the calls behind the one that waits go on, if it holds none of their bytes and not too many wait so already. */
+    boolean setAside(Exchange call) {
+        if (asideBytes >= ASIDE_BYTES || !call.isBareCall()) return false;
+        waiting = null;
+        call.isAside = true;
+        asideBytes += call.headBytes();
+        return true;
+    }
+
+    boolean hasSetAside() {
+        return asideBytes > 0;
+    }
+
+    private void stopWaiting(Exchange exchange) {
+        if (exchange.equals(waiting)) waiting = null;
+        if (exchange.isAside) asideBytes -= exchange.headBytes();
+        exchange.isAside = false;
     }
 
     /** Whether many requests are pipelined behind the one that waits. */
@@ -128,7 +149,7 @@ final class Intake implements RequestReader.Sink {
 
     long heldBytes() {
         Exchange upload = unstarted();
-        return (long) reader.heldBytes() + (stream == null ? 0 : stream.heldBytes())
+        return asideBytes + reader.heldBytes() + (stream == null ? 0 : stream.heldBytes())
                 + (upload == null ? 0 : upload.unstartedBytes());
     }
 

@@ -147,6 +147,8 @@ final class Loop {
             boolean forAll = ++turns % TURNS_PER_CHANCE == 0;
             proceed(readyKnown, KNOWN_SLICE_NANOS);
             proceed(readyStrangers, STRANGERS_SLICE_NANOS);
+            // Reads keep in step with the payments that they accompany, and cannot widen their own room.
+            admission(Lane.READS).match(admission(Lane.WRITES));
             boolean behind = false;
             for (Lane lane : LANES) {
                 admission(lane).pace(lane.hasPages() && admission(Lane.WRITES).isBusy());

@@ -96,6 +96,14 @@ class StreamTest {
     }
 
     @Test
+    void paymentsPassReadsThatFindNoRoom() throws IOException {
+        Wire wire = write(open(bearer(ROOT_KEY)), json("{'id':1,'method':'GET','path':'/v1/slow'}\n").repeat(1000));
+        assertThat(call(wire, pay(2, "k", 100)).required("status").asInt()).isEqualTo(201);
+        slow.complete(Response.of(200, Map.of()));
+        assertThat(rest(wire.send("0\r\n\r\n"))).hasSize(1000).allMatch(line -> line.contains("\"status\":200"));
+    }
+
+    @Test
     void linesMayBeCutAnywhereAndARetryJoinsItsFirstAttempt() throws IOException {
         Wire wire = open(bearer(ROOT_KEY), "Prefer: return=minimal");
         String lines = IntStream.range(0, 600).mapToObj(id -> pay(id, "k" + id / 2, 1))
