@@ -714,14 +714,15 @@ paths:
       description: A hint by which a client can save a hop. Any node answers any request.
       responses:
         '200':
-          description: The number of nodes in the cluster, and ranges of slots, each without its `to`.
+          description: The numbers of nodes and shards in the cluster, and ranges of slots, each without its `to`.
           content:
             application/json:
               schema:
                 type: object
-                required: [nodes, slots]
+                required: [nodes, shards, slots]
                 properties:
                   nodes: {type: integer}
+                  shards: {type: integer}
                   slots:
                     type: array
                     items:

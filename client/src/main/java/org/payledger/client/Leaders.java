@@ -1,6 +1,8 @@
 package org.payledger.client;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -9,19 +11,22 @@ import tools.jackson.databind.JsonNode;
  * It may be out of date, which costs a hop.
  */
 final class Leaders {
-    static final Leaders NONE = new Leaders(List.of(), List.of());
+    static final Leaders NONE = new Leaders(List.of(), List.of(), false);
 
     private final List<Stream> streams;
     private final List<JsonNode> routes;
+    private final boolean direct;
     private final @Nullable Stream[] byTarget;
 
-    /** @param routes each stream's answer to {@code GET /v1/routes} */
-    Leaders(List<Stream> streams, List<JsonNode> routes) {
+    /**
+     * @param routes each stream's answer to {@code GET /v1/routes}
+     * @param direct whether calls go to leaders at all
+     */
+    Leaders(List<Stream> streams, List<JsonNode> routes, boolean direct) {
         this.streams = List.copyOf(streams);
         this.routes = routes;
-        // If few nodes lead, as when three have one shard, the others had better do the work of reading calls.
-        long leading = routes.stream().filter(said -> !said.path("slots").isEmpty()).count();
-        byTarget = new Stream[leading == 0 || 4 * leading < 3L * streams.size() ? 0 : Targets.COUNT];
+        this.direct = direct;
+        byTarget = new Stream[direct && routes.stream().anyMatch(Leaders::leadsAny) ? Targets.COUNT : 0];
         if (byTarget.length == 0) return;
         int[] claims = new int[Targets.COUNT];
         for (int i = 0; i < streams.size(); i++) {
@@ -48,8 +53,23 @@ final class Leaders {
         return streams;
     }
 
-    List<JsonNode> routes() {
-        return routes;
+    static boolean leadsAny(JsonNode routes) {
+        return !routes.path("slots").isEmpty();
+    }
+
+    boolean isFor(List<Stream> open, List<JsonNode> said, boolean toLeaders) {
+        return streams.equals(open) && routes.equals(said) && direct == toLeaders;
+    }
+
+    /** How many shards have a stream to their leader that is not silent. */
+    int shardsWithLeader() {
+        Set<Integer> shards = new HashSet<>();
+        for (int i = 0; i < streams.size(); i++) {
+            if (streams.get(i).isSilent()) continue;
+            for (JsonNode range : routes.get(i).path("slots"))
+                shards.add(range.path("shard").intValue(-1));
+        }
+        return shards.size();
     }
 
     @Nullable

@@ -29,7 +29,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 final class Stream {
     private static final long SHORTEST_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-    private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final int GAPS_IN_LATENCY = 5;
     /** The gaps that a quiet stream may save up, so that calls which only happen to come together do not wait. */
     private static final int GAPS_SAVED = 3;

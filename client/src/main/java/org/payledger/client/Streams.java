@@ -15,6 +15,9 @@ import tools.jackson.databind.JsonNode;
 /**
  * Keeps as many streams open as the calls can fill packets for, and gives each call to one. That is three for a quiet
  * client, and one for each node for a busy one. A client that has been idle for a while has none.
+ *
+ * <p>In a large cluster only some nodes lead. A client with enough calls for each shard <em>follows the leaders</em>: it
+ * looks for them, and keeps streams to them alone. It stops if they fall behind, so that the other nodes share the work.
  */
 final class Streams {
     private static final Duration TICK = Duration.ofMillis(25);
@@ -23,11 +26,18 @@ final class Streams {
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int FEWEST = 3;
     private static final int MOST = 128;
-    /** Calls a second, or unanswered, that earn a stream to one more node. The first is eight to a packet. */
+    /** Calls a second, or unanswered, that earn a stream to one more node. The first is 16 to a packet. */
     private static final int RATE_FOR_NODE = 2_000;
     private static final int LOAD_FOR_NODE = 512;
     /** One thread of a node reads a stream, so at this rate a node gets another. */
     private static final int RATE_FOR_THREAD = 40_000;
+    /** Fewer leaders than this would be swamped if they also did all the work of reading calls. */
+    private static final int FEWEST_LEADERS = 8;
+    /** Calls a second for each shard that earn a stream to its leader, which is eight to a packet. */
+    private static final int RATE_FOR_LEADER = 1_000;
+    /** How long a client goes on following the leaders, or leaving them alone, after the reason has passed. */
+    private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MOST_SCOUTS = 4;
     private static final int TICKS_IN_RATE = 16;
     private static final double DEMAND_KEPT_IN_TICK = 0.995;
     private static final int SILENCES_TO_OPEN = 4;
@@ -47,9 +57,15 @@ final class Streams {
         boolean doubted;
         long restNanos = FIRST_REST_NANOS;
         long restUntilNanos = System.nanoTime();
+        /** When its node may next be asked whether it leads. */
+        long scoutAfterNanos = restUntilNanos;
 
         Lane(URI node) {
             this.node = node;
+        }
+
+        boolean leads() {
+            return stream != null && Leaders.leadsAny(stream.routes());
         }
     }
 
@@ -70,6 +86,9 @@ final class Streams {
     private double rate;
     /** The streams that the calls have earned. It rises at once, and falls over some seconds. */
     private double demand;
+    private int shards;
+    private long followUntilNanos = tickNanos;
+    private long spareUntilNanos = tickNanos;
 
     Streams(Transport transport, List<URI> nodes, String authorization) {
         this.transport = transport;
@@ -165,7 +184,13 @@ final class Streams {
         for (Stream stream : streams) {
             if (!stream.isSilent()) load += stream.load();
             nodes = Math.max(nodes, stream.routes().path("nodes").intValue(0));
+            shards = stream.routes().path("shards").intValue(shards);
         }
+        if (shards >= FEWEST_LEADERS && shards <= MOST && shards < nodes && nodes == urls
+                && rate >= RATE_FOR_LEADER * shards) {
+            followUntilNanos = nowNanos + STEADY_NANOS;
+        }
+        if (load > LOAD_FOR_NODE * shards) spareUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
                 nodes * Math.floor(rate / nodes / RATE_FOR_THREAD));
@@ -183,10 +208,17 @@ final class Streams {
         List<Stream> open = new ArrayList<>();
         // A second stream to a node is no stand-in for one to a node that is down.
         int reach = Math.max(wanted, urls);
+        long nowNanos = System.nanoTime();
+        boolean following = nowNanos - followUntilNanos < 0 && nowNanos - spareUntilNanos >= 0;
+        boolean seeking = following && leaders.shardsWithLeader() < shards;
+        int scouts = 0;
         for (int i = 0; i < lanes.size(); i++) {
             Lane lane = lanes.get(i);
-            boolean keep = i < reach && well < wanted && kept < 2 * wanted;
-            Stream stream = tend(lane, keep);
+            boolean keep = (following && lane.leads())
+                    || ((seeking || !following) && i < reach && well < wanted && kept < 2 * wanted);
+            boolean scout = seeking && !keep && i < urls && maySendScout(lane, scouts, nowNanos);
+            Stream stream = tend(lane, keep || scout);
+            if (scout && stream != null && stream.quietNanos() < transport.silence().toNanos()) scouts++;
             if (stream == null || !keep || (lane.doubted && !stream.hasOpened())) continue;
             kept++;
             if (!stream.isSilent()) well++;
@@ -194,8 +226,17 @@ final class Streams {
         }
         boolean first = leaders.streams().isEmpty() && !open.isEmpty();
         List<JsonNode> routes = open.stream().map(Stream::routes).toList();
-        if (!open.equals(leaders.streams()) || !routes.equals(leaders.routes())) leaders = new Leaders(open, routes);
+        // If few of its nodes lead, as when three have one shard, the others had better do the work of reading calls.
+        boolean direct = following || 4 * routes.stream().filter(Leaders::leadsAny).count() >= 3L * open.size();
+        if (!leaders.isFor(open, routes, direct)) leaders = new Leaders(open, routes, direct);
         if (first) whenOpen.forEach(transport::execute);
+    }
+
+    /** A scout is a stream that only finds out whether its node leads. One that is under way is let finish. */
+    private static boolean maySendScout(Lane lane, int scouts, long nowNanos) {
+        if (lane.stream == null) return scouts < MOST_SCOUTS && nowNanos - lane.scoutAfterNanos >= 0;
+        lane.scoutAfterNanos = nowNanos + STEADY_NANOS;
+        return !lane.stream.hasOpened() || lane.leads();
     }
 
     private @Nullable Stream tend(Lane lane, boolean keep) {

@@ -8,7 +8,9 @@ import static org.payledger.client.FakeNode.failed;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +113,38 @@ class StreamsTest {
                 .mapToObj(i -> "k" + i).filter(key -> Targets.key(key) / 6000 == 1).toList());
         nodes.get(1).script = line -> failed(503, "unavailable");
         transferAll("again", 300);
+    }
+
+    @Test
+    void aBusyClientFindsTheLeadersOfALargeClusterAndFollowsOneThatMoves() throws IOException {
+        List<StreamingNode> all = new ArrayList<>();
+        try {
+            for (int i = 0; i < 24; i++) {
+                var node = new StreamingNode();
+                node.size = "\"nodes\":24,\"shards\":8";
+                if (i < 8) node.slots = "[{\"from\":%d,\"to\":%d,\"shard\":%d}]".formatted(2048 * i, 2048 * (i + 1), i);
+                all.add(node);
+            }
+            LedgerClient busy = LedgerClient.builder(all.stream().map(StreamingNode::url).toList(), "secret").build();
+            transferUntilOnlyLeadersAreCalled(busy, all);
+            all.get(20).slots = all.get(0).slots;
+            all.get(0).slots = "[]";
+            Collections.swap(all, 0, 20);
+            transferUntilOnlyLeadersAreCalled(busy, all);
+        } finally {
+            all.forEach(StreamingNode::close);
+        }
+    }
+
+    /** Node I leads shard I. The test's timeout ends this if it never comes to pass. */
+    private static void transferUntilOnlyLeadersAreCalled(LedgerClient busy, List<StreamingNode> all) {
+        do {
+            all.forEach(node -> node.lines.clear());
+            IntStream.range(0, 4_000).mapToObj(i -> busy.transfer("k" + i, TRANSFER)).toList()
+                    .forEach(outcome -> outcome.join().orThrow());
+            assertThat(Thread.interrupted()).isFalse();
+        } while (all.stream().allMatch(node -> node.lines.isEmpty()) || !IntStream.range(0, all.size())
+                .allMatch(i -> all.get(i).lines.stream().allMatch(line -> Targets.key(key(line)) / 2048 == i)));
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.payledger.server.http.Routes;
 public record LeaderRoutes(ClusterContext node, Hosts hosts) {
     private record Slots(int from, int to, int shard) {}
 
-    private record Led(int nodes, List<Slots> slots) {}
+    private record Led(int nodes, int shards, List<Slots> slots) {}
 
     public void addTo(Routes routes) {
         routes.get("/v1/routes", Permission.READ, _ -> CompletableFuture.completedFuture(Response.of(200, led())));
@@ -25,7 +25,7 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
     private Led led() {
         ClusterMap map = node.maps().current();
         SlotMap slots = map.slots();
-        return new Led(map.present().size(), slots.ranges().stream().filter(range -> leads(range.shard()))
+        return new Led(map.present().size(), slots.shards(), slots.ranges().stream().filter(range -> leads(range.shard()))
                 .map(range -> new Slots(range.from(), slots.endOfRange(range.from()), range.shard())).toList());
     }
 
