@@ -22,6 +22,9 @@ public interface Connection {
     /** A random number that the process at the other end chose when it started. */
     long process();
 
+    /** Whether the other end is on this machine. */
+    boolean isLoopback();
+
     /** Begins to pass on what happens, with whatever has happened so far. */
     void start(Listener listener);
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,70 +18,40 @@ import org.payledger.runtime.Loop;
 
 /** One loop's part of the {@link Mesh}: its links, the calls that it waits for, and what it passes on. */
 final class Endpoint {
-    /** A call's id ends in the number of its loop. */
-    static final int LOOP_BITS = 8;
     /** A larger call or answer fills packets by itself, and would hold up heartbeats. */
     private static final int BULK_BYTES = 256 << 10;
     private static final long WARNING_MILLIS = 1_000;
     private static final long WARNING_GAP_NANOS = MILLISECONDS.toNanos(WARNING_MILLIS);
-    private static final int MAX_CALLS = 65_536;
     private static final long MAX_UNSENT_BYTES = 128L << 20;
     /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
     private static final int ASSURED_BYTES = 64 << 10;
-
-    /** A request that awaits its answer. Its id changes if it is sent again, so only the latest copy is heard. */
-    private final class Call {
-        final CompletableFuture<byte[]> reply;
-        final Loop.Timer timeout;
-        /** The link that leads straight to the node that was called, if the request left by it. */
-        final @Nullable Link link;
-        Message request;
-
-        Call(Message request, @Nullable Link link, long timeoutMillis, CompletableFuture<byte[]> reply) {
-            this.request = request;
-            this.link = link != null && link.node() == request.to() ? link : null;
-            this.reply = reply;
-            timeout = loop.schedule(MILLISECONDS.toNanos(timeoutMillis), this::expire);
-        }
-
-        void await() {
-            calls.put(request.id(), this);
-            if (request.routed() && request.service() != Service.INQUIRY.ordinal()) {
-                inquiries.sent(request.id(), request.to());
-            }
-        }
-
-        private void expire() {
-            end(request.id());
-            reply.completeExceptionally(
-                    new CallFailed(Reason.TIMED_OUT, "node " + request.to() + " did not answer in time"));
-        }
-    }
 
     private final Mesh mesh;
     private final int index;
     private final Loop loop;
     private final Map<Integer, Link> links = new HashMap<>();
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final Set<Link> watched = new LinkedHashSet<>();
-    private final Inquiries inquiries;
-    private long lastId;
+    private final PendingCalls calls;
+    private final Pacer pacer;
     private long unsentBytes;
     private long nextWarningNanos;
     private boolean ticking;
 
-    /** @param firstId differs between processes, so that an answer to an earlier one is not taken for this one's */
-    Endpoint(Mesh mesh, int index, Loop loop, long firstId) {
+    Endpoint(Mesh mesh, int index, Loop loop, long firstId, Duration perPacket) {
         this.mesh = mesh;
         this.index = index;
         this.loop = loop;
-        inquiries = new Inquiries(this, loop);
+        calls = new PendingCalls(this, index, firstId);
+        pacer = new Pacer(loop, perPacket);
         nextWarningNanos = loop.nanoTime();
-        lastId = firstId << LOOP_BITS | index;
     }
 
     Loop loop() {
         return loop;
+    }
+
+    Pacer pacer() {
+        return pacer;
     }
 
     int self() {
@@ -98,26 +68,17 @@ final class Endpoint {
             CompletableFuture<byte[]> reply) {
         boolean large = lane == Lane.BULK || request.length > BULK_BYTES;
         var message = new Message(Kind.REQUEST, service.ordinal(), lane == Lane.ROUTED && !large && node != self(),
-                Message.NO_HOPS, self(), node, nextId(), request);
+                Message.NO_HOPS, self(), node, calls.nextId(), request);
         Link link = linkFor(message, large);
-        CallFailed failure = calls.size() < MAX_CALLS
-                ? dispatch(message, link)
-                : new CallFailed(Reason.QUEUE_FULL, "too many calls are waiting");
+        CallFailed failure = calls.isFull()
+                ? new CallFailed(Reason.QUEUE_FULL, "too many calls are waiting")
+                : dispatch(message, link);
         if (failure == null) {
-            new Call(message, link, timeoutMillis, reply).await();
+            calls.add(message, link, timeoutMillis, reply);
+            keepTicking();
         } else {
             loop.execute(() -> reply.completeExceptionally(failure));
         }
-    }
-
-    /** Sends a routed call that its callee has declared lost, unless it has ended meanwhile. */
-    void sendAgain(long id) {
-        Call call = calls.remove(id);
-        if (call == null) return;
-        inquiries.ended(id);
-        call.request = call.request.withId(nextId());
-        call.await();
-        route(call.request);
     }
 
     void accept(boolean bulk, Connection connection) {
@@ -133,8 +94,8 @@ final class Endpoint {
                 route(next);
             }
         } else if (message.isAnswer()) {
-            Endpoint caller = mesh.endpoint((int) (message.id() & (1 << LOOP_BITS) - 1));
-            caller.loop.enter(() -> caller.answered(message));
+            Endpoint caller = mesh.endpoint(PendingCalls.loopOf(message.id()));
+            caller.loop.enter(() -> caller.calls.answered(message));
         } else if (message.kind() == Kind.ONE_WAY) {
             mesh.services().deliver(message);
         } else if (!message.routed() || mesh.routedRequests().arrived(message.id())) {
@@ -191,16 +152,11 @@ final class Endpoint {
     /** Gives a link ticks until it awaits nothing, so that a quiet node sets no timers. */
     void watch(Link link) {
         watched.add(link);
-        if (!ticking) loop.schedule(Link.TICK_NANOS, this::tick);
-        ticking = true;
+        keepTicking();
     }
 
     void failCalls(Link link, CallFailed why) {
-        for (long id : calls.entrySet().stream().filter(call -> link.equals(call.getValue().link))
-                .map(Map.Entry::getKey).toList()) {
-            Call call = end(id);
-            if (call != null) loop.execute(() -> call.reply.completeExceptionally(why));
-        }
+        calls.failAll(link, why);
     }
 
     /** Sends a routed request on from this node, or tells its caller that it cannot be delivered. */
@@ -213,9 +169,9 @@ final class Endpoint {
         received(bounce, false);
     }
 
-    private long nextId() {
-        lastId += 1 << LOOP_BITS;
-        return lastId;
+    private void keepTicking() {
+        if (!ticking) loop.schedule(Link.TICK_NANOS, this::tick);
+        ticking = true;
     }
 
     private void tick() {
@@ -225,25 +181,7 @@ final class Endpoint {
         for (Link link : due) {
             if (link.tick()) watch(link);
         }
-    }
-
-    private @Nullable Call end(long id) {
-        inquiries.ended(id);
-        Call call = calls.remove(id);
-        if (call != null) call.timeout.cancel();
-        return call;
-    }
-
-    private void answered(Message answer) {
-        Call call = end(answer.id());
-        if (call == null) return;
-        if (answer.kind() == Kind.REPLY) {
-            call.reply.complete(answer.payload());
-        } else {
-            call.reply.completeExceptionally(new CallFailed(
-                    answer.kind() == Kind.REFUSAL ? Reason.REFUSED : Reason.UNREACHABLE,
-                    new String(answer.payload(), UTF_8)));
-        }
+        if (calls.tick()) keepTicking();
     }
 
     /** Null for a message to this node. */

@@ -13,8 +13,8 @@ import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loop.Stage;
 
 /**
- * One loop's way to one peer. It writes all that a turn has for that peer at once, and notices when the peer falls
- * silent. Either node may dial. If both have, both write to the connection that the lower number made, so that data
+ * One loop's way to one peer. It writes all that has gathered for that peer at once, and notices when the peer
+ * falls silent. Either node may dial. If both have, both write to the connection that the lower number made, so that data
  * carries TCP's acknowledgements.
  *
  * <p>
@@ -32,6 +32,8 @@ final class Link {
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(25);
     private static final long IDLE_NANOS = MINUTES.toNanos(5);
     private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_PAYLOAD_BYTES;
+    /** Waiting for more than this would save no packet. */
+    private static final int FULL_PACKET_BYTES = 60_000;
 
     private final Endpoint endpoint;
     private final Loop loop;
@@ -40,7 +42,11 @@ final class Link {
     private final Runnable flush = this::flush;
     private final List<Connection> unproven = new ArrayList<>();
     private List<Message> outbox = new ArrayList<>();
+    private long outboxBytes;
     private long unsentBytes;
+    private boolean flushDue;
+    private long wroteNanos;
+    private boolean heardSinceWrite = true;
     private @Nullable Connection dialled;
     private @Nullable Connection accepted;
     private boolean dialling;
@@ -66,7 +72,19 @@ final class Link {
         return node;
     }
 
-    /** Queues a message for the end of the turn, or returns why it cannot. */
+    /** Whether the peer has written since this end did. */
+    boolean hasTurn() {
+        return heardSinceWrite;
+    }
+
+    long wroteNanos() {
+        return wroteNanos;
+    }
+
+    /**
+     * Queues a message, or returns why it cannot. A call or an answer for another machine waits for the {@link Pacer}.
+     * Anything else leaves at the end of the turn, and takes those along: replication paces itself.
+     */
     @Nullable
     CallFailed send(Message message) {
         usedNanos = loop.nanoTime();
@@ -76,8 +94,14 @@ final class Link {
             return new CallFailed(Reason.QUEUE_FULL, "too much is waiting for node " + node);
         }
         unsentBytes += message.size();
-        if (outbox.isEmpty() && connection != null) loop.defer(Stage.SEND, flush);
+        outboxBytes += message.size();
         outbox.add(message);
+        if (connection != null) {
+            boolean paced = !bulk && !connection.isLoopback() && outboxBytes < FULL_PACKET_BYTES
+                    && (message.kind() == Message.Kind.REQUEST || message.isAnswer());
+            if (!paced) flushSoon();
+            else if (outbox.size() == 1) endpoint.pacer().enqueue(this);
+        }
         if (!message.isAnswer()) await();
         return null;
     }
@@ -133,13 +157,23 @@ final class Link {
         suspect = true;
     }
 
-    private void flush() {
+    void flush() {
+        flushDue = false;
         Connection connection = connection();
         if (connection == null || outbox.isEmpty()) return;
         List<Message> messages = outbox;
         outbox = new ArrayList<>();
-        long bytes = sizeOf(messages);
+        long bytes = outboxBytes;
+        outboxBytes = 0;
+        heardSinceWrite = false;
+        wroteNanos = loop.nanoTime();
+        if (!connection.isLoopback()) endpoint.pacer().wrote(this, wroteNanos);
         connection.write(messages, () -> release(bytes));
+    }
+
+    private void flushSoon() {
+        if (!flushDue) loop.defer(Stage.SEND, flush);
+        flushDue = true;
     }
 
     private void release(long bytes) {
@@ -221,7 +255,7 @@ final class Link {
         suspect = false;
         silentTicks = 0;
         if (idleTimer == null) idleTimer = loop.schedule(IDLE_NANOS, this::closeIfIdle);
-        loop.defer(Stage.SEND, flush);
+        flushSoon();
         connection.start(new Reader(connection));
     }
 
@@ -249,7 +283,9 @@ final class Link {
         accepted = null;
         awaiting = false;
         silentTicks = 0;
-        release(sizeOf(outbox));
+        release(outboxBytes);
+        outboxBytes = 0;
+        endpoint.pacer().leave(this);
         outbox.clear();
         endpoint.failCalls(this, why);
     }
@@ -267,13 +303,6 @@ final class Link {
         return new CallFailed(Reason.UNREACHABLE, "node " + node + " is unreachable" + (why == null ? "" : ": " + why));
     }
 
-    private static long sizeOf(List<Message> messages) {
-        long bytes = 0;
-        for (Message message : messages)
-            bytes += message.size();
-        return bytes;
-    }
-
     private final class Reader implements Connection.Listener {
         private final Connection connection;
 
@@ -284,6 +313,8 @@ final class Link {
         @Override
         public void heard() {
             usedNanos = loop.nanoTime();
+            if (!heardSinceWrite && !outbox.isEmpty()) endpoint.pacer().review();
+            heardSinceWrite = true;
             // What comes by another connection does not show that the one which this end writes to still works.
             if (!connection.equals(connection())) return;
             awaiting = false;

@@ -1,5 +1,6 @@
 package org.payledger.net;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +23,16 @@ public final class Mesh implements Network, Sockets.Acceptor {
     private final Complaints complaints = new Complaints();
     private final RoutedRequests routedRequests = new RoutedRequests();
 
-    /** @param process the random number by which peers know this process */
-    public Mesh(int self, long process, Loops loops, Sockets sockets, Supplier<Grid> grid) {
+    /**
+     * @param process the random number by which peers know this process
+     * @param perPacket the time that the {@link Pacer} allows for each packet to or from another machine
+     */
+    public Mesh(int self, long process, Loops loops, Sockets sockets, Supplier<Grid> grid, Duration perPacket) {
         this.self = self;
         this.sockets = sockets;
         this.grid = grid;
         endpoints = IntStream.range(0, loops.all().size())
-                .mapToObj(index -> new Endpoint(this, index, loops.all().get(index), process)).toList();
+                .mapToObj(index -> new Endpoint(this, index, loops.all().get(index), process, perPacket)).toList();
         serve(Service.INQUIRY, (_, ids, responder) -> responder.reply(routedRequests.declareLost(ids)));
         serve(Service.SUSPICION, (_, warning, responder) -> {
             endpoints.forEach(endpoint -> endpoint.loop().enter(() -> endpoint.heedWarning(warning)));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param routed whether it goes through the grid
  * @param via the nodes that have passed a request on, or that have yet to pass its answer back
- * @param id pairs a reply with its request; its low bits name the caller's loop
+ * @param id pairs a reply with its request; its first byte names the caller's loop
  */
 public record Message(Kind kind, int service, boolean routed, int[] via, int from, int to, long id, byte[] payload) {
     /** The wire carries the ordinal. A node ignores a kind that it does not know. */

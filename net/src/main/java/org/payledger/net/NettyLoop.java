@@ -149,6 +149,7 @@ public final class NettyLoop implements Loop {
         Runnable tasks = () -> events.runNonBlockingTasks(TASKS_NANOS);
         while (!events.isTerminated()) {
             rest();
+            budget.beginTurn();
             events.run(stages.isEmpty() ? UNTIL_WOKEN : NO_WAIT, TASKS_NANOS);
             if (!events.isShuttingDown()) stages.run(runner, tasks);
         }

@@ -42,7 +42,7 @@ public interface Network {
 
     /**
      * Sends a request, connecting first if need be, and never blocks or throws. The future completes on the caller's
-     * loop, or else on the node's first, and never inline. It fails with {@link CallFailed} at the timeout, or as soon
+     * loop, or else on the node's first, and never inline. It fails with {@link CallFailed} at the timeout or up to 50 ms later, or as soon
      * as the node is known to be out of reach. A call to {@link #self} uses no socket.
      */
     CompletableFuture<byte[]> call(int node, Service service, Lane lane, byte[] request, long timeoutMillis);

@@ -3,21 +3,24 @@ package org.payledger.net;
 import java.time.Duration;
 
 /**
- * The one rule that makes batches: each write to a peer or a log takes a fixed time out of its loop's future, and the
- * loop rests between turns while it is in debt. So a quiet loop never waits, and a busy one makes a bounded number of
- * packets however many peers and requests it has. Only its loop may use it.
+ * Keeps a busy loop's turns apart, so that they make batches. Writing to a peer or a log takes a fixed time out of the
+ * loop's future, and the loop rests between turns while it is in debt, so a quiet loop never waits. The {@link Pacer}
+ * bounds the packets for other machines, so a turn pays for those once, however many it writes. Only its loop may use it.
  */
 final class PacketBudget {
     /** How many writes a loop may save up, so that one request after a quiet spell is not held at any of its steps. */
     private static final int SAVED_WRITES = 16;
     /** A packet that stays on the machine costs about this many times less. */
     private static final int LOOPBACK_DISCOUNT = 6;
+    /** What a turn pays for all that it writes to other machines. */
+    private static final int WRITES_FOR_TURN = 3;
     /** However many peers a turn wrote to, the next is not put off for longer. */
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(15).toNanos();
 
     private final long writeNanos;
     private final long loopbackNanos;
     private long paidUntilNanos;
+    private boolean turnIsPaid;
 
     /** @param replicates whether the loop runs replicas. One that only serves callers gains more from longer turns */
     PacketBudget(Duration perWrite, boolean replicates, long nowNanos) {
@@ -27,7 +30,16 @@ final class PacketBudget {
     }
 
     void spendOnPeer(boolean loopback, long nowNanos) {
-        spend(loopback ? loopbackNanos : writeNanos, nowNanos);
+        if (loopback) {
+            spend(loopbackNanos, nowNanos);
+        } else if (!turnIsPaid) {
+            turnIsPaid = true;
+            spend(WRITES_FOR_TURN * writeNanos, nowNanos);
+        }
+    }
+
+    void beginTurn() {
+        turnIsPaid = false;
     }
 
     void spendOnDisk(long nowNanos) {

@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * The routed requests that a node is working on, by which it answers {@link Inquiries}. One that it has declared lost is
+ * The routed requests that a node is working on, by which it answers {@linkplain PendingCalls inquiries}. One that it has declared lost is
  * dropped if it comes after all: nobody would hear its answer, and it could do work that its successor then finds done.
  * Thread-safe.
  */

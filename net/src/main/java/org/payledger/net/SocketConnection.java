@@ -47,6 +47,11 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     }
 
     @Override
+    public boolean isLoopback() {
+        return loopback;
+    }
+
+    @Override
     public void start(Listener next) {
         listener = next;
         early.forEach(this::deliver);

@@ -172,7 +172,7 @@ class MeshOverSocketsTest {
         var loops = new NettyLoops(LOOPS, Duration.ZERO);
         started.add(loops);
         var sockets = new NettySockets(node, secret.getBytes(UTF_8), null, addresses::get, loops);
-        var network = new Mesh(node, sockets.process(), loops.loops(), sockets, () -> Grid.NONE);
+        var network = new Mesh(node, sockets.process(), loops.loops(), sockets, () -> Grid.NONE, Duration.ZERO);
         network.serve(Service.SHARD, (_, request, responder) -> {
             handled.add(request);
             responder.reply(request);

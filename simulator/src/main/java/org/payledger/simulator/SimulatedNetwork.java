@@ -188,6 +188,11 @@ public final class SimulatedNetwork {
         }
 
         @Override
+        public boolean isLoopback() {
+            return false;
+        }
+
+        @Override
         public void start(Listener next) {
             listener = next;
             early.forEach(this::pass);

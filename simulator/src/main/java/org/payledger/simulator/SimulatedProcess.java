@@ -1,5 +1,6 @@
 package org.payledger.simulator;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -29,7 +30,7 @@ public final class SimulatedProcess {
         this.node = node;
         id = scheduler.random().nextLong();
         loops = new Loops(Stream.generate(() -> new SimulatedLoop(this, machine, scheduler)).limit(loopCount).toList());
-        mesh = new Mesh(node, id, loops, network.socketsOf(this), () -> grid.get());
+        mesh = new Mesh(node, id, loops, network.socketsOf(this), () -> grid.get(), Duration.ofNanos(500_000));
     }
 
     public Loops loops() {

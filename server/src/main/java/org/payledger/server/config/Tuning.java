@@ -16,7 +16,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         @Nullable Integer warmUpSeconds) {
     public static final Tuning DEFAULT = new Tuning(null, null, null, null, null, null, null, null, null);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int PACKET_MICROS = 600;
+    private static final int PACKET_MICROS = 500;
     private static final int MOST_LOOPS = 128;
 
     public Tuning {
@@ -38,7 +38,7 @@ public record Tuning(@Nullable Integer storeMemoryMb, @Nullable Integer loops,
         return Math.min(MOST_LOOPS, requireNonNullElse(loops, CORES));
     }
 
-    /** What each write to a peer takes from its loop's budget of time. */
+    /** What each packet takes from its loop's budget of time. */
     public Duration perPacket() {
         return Duration.ofNanos(1000L * requireNonNullElse(packetMicros, PACKET_MICROS));
     }

@@ -288,6 +288,7 @@ final class Connection implements Transport.Receiver {
         int size = bytes.remaining();
         loop.readClock();
         intake.add(bytes);
+        if (outbox.heard()) proceedSoon();
         if (known && !ready && loop.mayParseAtOnce(size)) {
             takeNext();
         } else {

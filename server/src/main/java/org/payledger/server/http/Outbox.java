@@ -5,17 +5,25 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A connection's requests in the order in which their answers must leave. The calls of a stream join it only once they
  * are answered, so none waits for another. An answer whose turn has come goes straight into the buffer of the next
  * write. At most one write is under way.
+ *
+ * <p>
+ * A busy stream's answers take turns with its calls. So they make no more packets than the caller chooses to, and each
+ * carries TCP's acknowledgement.
  */
 final class Outbox {
     private static final int WRITE_BYTES = 128 << 10;
     /** A chunk's size is written last, so it always takes eight hex digits. */
     private static final int CHUNK_HEAD_BYTES = 10;
+    /** How long after a write a stream's answers wait at most for the caller to send something. */
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    private static final int FULL_PACKET_BYTES = 60_000;
     private static final int NO_CHUNK = -1;
     private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
@@ -34,6 +42,8 @@ final class Outbox {
     /** Whether the head of a stream's response has been written. */
     private boolean streaming;
     private boolean ended;
+    private boolean heardSinceWrite;
+    private boolean turnTimed;
 
     Outbox(Transport transport, Connection connection) {
         this.transport = transport;
@@ -73,8 +83,14 @@ final class Outbox {
             first.awaitsContinue = false;
             reserve(AnswerWriter.CONTINUE.length).writeBytes(AnswerWriter.CONTINUE);
         }
-        if (next != null) flush(next);
+        if (next != null && !awaitsTurn()) flush(next);
         return first != null && first.answered && hasRoom();
+    }
+
+    /** Notes that the caller has sent something, and returns whether answers have been waiting for that. */
+    boolean heard() {
+        heardSinceWrite = true;
+        return next != null;
     }
 
     /** Ends the response of a stream, if there is one. The outbox must be empty. */
@@ -124,6 +140,20 @@ final class Outbox {
         ended = true;
     }
 
+    /** Answers wait only while more are to come, and the head of a stream never does. */
+    private boolean awaitsTurn() {
+        if (heardSinceWrite || unansweredCalls == 0 || chunkStart != 0 || nextBytes >= FULL_PACKET_BYTES) return false;
+        long leftNanos = wroteNanos + TURN_NANOS - connection.loop.nowNanos();
+        if (leftNanos > 0 && !turnTimed) {
+            turnTimed = true;
+            connection.loop.eventLoop().schedule(() -> {
+                turnTimed = false;
+                connection.proceedSoon();
+            }, leftNanos, TimeUnit.NANOSECONDS);
+        }
+        return leftNanos > 0;
+    }
+
     private boolean hasRoom() {
         return nextBytes < WRITE_BYTES && !isBlocked() && !ended;
     }
@@ -171,6 +201,7 @@ final class Outbox {
         int bytes = out.readableBytes();
         next = null;
         nextBytes = 0;
+        heardSinceWrite = false;
         wroteNanos = connection.loop.nowNanos();
         writingBytes = bytes;
         if (transport.write(out)) writingBytes = 0;

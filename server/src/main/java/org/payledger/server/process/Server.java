@@ -174,7 +174,8 @@ public final class Server implements AutoCloseable {
         var sockets = new NettySockets(config.node(), config.peerSecret().getBytes(UTF_8), certificates.peers(), peers,
                 loops);
         var chart = new MapChart(maps);
-        var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid());
+        var network = new Mesh(config.node(), sockets.process(), loops.loops(), sockets, () -> chart.layout().grid(),
+                tuning.perPacket());
         sockets.listen(config.peerListen().resolve(), network);
         var consensus = new ConsensusOptions(directory.consensus(), directory.witness(config), tuning.electionTimeout(),
                 tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());

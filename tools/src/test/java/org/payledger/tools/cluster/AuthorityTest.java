@@ -73,7 +73,7 @@ class AuthorityTest {
     private byte[] call(@Nullable Tls calling, Tls answering, String listedHost) throws IOException {
         try (var loops = new NettyLoops(1, Duration.ZERO)) {
             var listening = new NettySockets(1, SECRET, answering, _ -> null, loops);
-            var server = new Mesh(1, listening.process(), loops.loops(), listening, () -> Grid.NONE);
+            var server = new Mesh(1, listening.process(), loops.loops(), listening, () -> Grid.NONE, Duration.ZERO);
             server.serve(Service.SHARD, (_, request, responder) -> {
                 handled.incrementAndGet();
                 responder.reply(request);
@@ -83,7 +83,7 @@ class AuthorityTest {
             var member = new Member(1, "https://" + listed, listed, "", Member.State.ACTIVE, 0, null);
             var peers = new PeerDirectory(() -> List.of(member, member), Map.of(1, new Address(HOST, port)));
             var dialling = new NettySockets(0, SECRET, calling, peers, loops);
-            return new Mesh(0, dialling.process(), loops.loops(), dialling, () -> Grid.NONE)
+            return new Mesh(0, dialling.process(), loops.loops(), dialling, () -> Grid.NONE, Duration.ZERO)
                     .call(1, Service.SHARD, Lane.CONTROL, new byte[]{42}, 30_000).join();
         }
     }

@@ -1,0 +1,80 @@
+package org.payledger.simulator;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.payledger.net.Lane;
+import org.payledger.net.Network;
+import org.payledger.net.Service;
+
+/** Ten nodes call node 0, which may write once a millisecond. */
+class PacingTest {
+    private static final int CALLERS = 10;
+
+    private final Simulation simulation = new Simulation(1);
+    private final Scheduler scheduler = simulation.scheduler();
+    private final List<Network> nodes = IntStream.rangeClosed(0, CALLERS)
+            .mapToObj(node -> simulation.machine(node).start(1).network()).toList();
+    private final List<CompletableFuture<Long>> waits = new ArrayList<>();
+
+    PacingTest() {
+        simulation.network().setSteadyDelay(ofMillis(1).dividedBy(10));
+        nodes.forEach(node -> simulation.machine(node.self()).setTurnDelay(ofMillis(1).dividedBy(100)));
+        nodes.getFirst().serve(Service.SHARD, (_, request, responder) -> responder.reply(request));
+        IntStream.rangeClosed(1, CALLERS).forEach(this::call);
+        scheduler.runFor(ofSeconds(1));
+        waits.clear();
+    }
+
+    @Test
+    void callsAfterAQuietSpellAreNotHeld() {
+        for (int i = 0; i < 4; i++) {
+            call(1);
+            scheduler.runUntil(waits.getLast()::isDone, ofSeconds(1));
+        }
+        assertThat(waits.stream().mapToLong(CompletableFuture::join).sum()).isLessThan(ofMillis(3).toNanos());
+    }
+
+    @Test
+    void aBusyNodeIsNotFloodedByIdleNeighboursAndServesThemAll() {
+        flood(() -> {});
+        assertThat(simulation.network().writesOf(0)).isLessThan(1_050);
+        assertThat(IntStream.rangeClosed(1, CALLERS).mapToLong(simulation.network()::writesOf).sum())
+                .as("each could afford a thousand").isLessThan(3_500);
+        assertThat(waits).allMatch(wait -> wait.getNow(Long.MAX_VALUE) < ofMillis(30).toNanos());
+    }
+
+    @Test
+    void replicationPassesTheLine() {
+        List<Long> delays = new ArrayList<>();
+        long[] sentNanos = {0};
+        nodes.get(1).receive(Service.RAFT, (_, _) -> delays.add(scheduler.nowNanos() - sentNanos[0]));
+        flood(() -> {
+            sentNanos[0] = scheduler.nowNanos();
+            nodes.getFirst().send(1, Service.RAFT, new byte[1]);
+        });
+        assertThat(delays).hasSize(200).allMatch(delay -> delay < ofMillis(2).toNanos());
+    }
+
+    /** Every caller makes a thousand calls in one second. */
+    private void flood(Runnable everyFifthMilli) {
+        for (int milli = 0; milli < 1_000; milli++) {
+            IntStream.rangeClosed(1, CALLERS).forEach(this::call);
+            if (milli % 5 == 0) everyFifthMilli.run();
+            scheduler.runFor(ofMillis(1));
+        }
+        scheduler.runFor(ofMillis(100));
+    }
+
+    private void call(int from) {
+        long start = scheduler.nowNanos();
+        waits.add(nodes.get(from).call(0, Service.SHARD, Lane.CONTROL, new byte[1], 1_000)
+                .thenApply(_ -> scheduler.nowNanos() - start));
+    }
+}
