@@ -25,8 +25,9 @@ public record LeaderRoutes(ClusterContext node, Hosts hosts) {
     private Led led() {
         ClusterMap map = node.maps().current();
         SlotMap slots = map.slots();
-        return new Led(map.present().size(), slots.shards(), slots.ranges().stream().filter(range -> leads(range.shard()))
-                .map(range -> new Slots(range.from(), slots.endOfRange(range.from()), range.shard())).toList());
+        return new Led(map.present().size(), slots.shards(),
+                slots.ranges().stream().filter(range -> leads(range.shard()))
+                        .map(range -> new Slots(range.from(), slots.endOfRange(range.from()), range.shard())).toList());
     }
 
     private boolean leads(int shard) {
