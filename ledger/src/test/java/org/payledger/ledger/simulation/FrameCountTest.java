@@ -14,7 +14,8 @@ import org.payledger.ledger.model.LedgerRules;
  */
 final class FrameCountTest {
     private static final int SHARDS = Integer.getInteger("frames.shards", 32);
-    private static final int SWEEPERS = Integer.getInteger("frames.sweepers", 2);
+    /** As many as sweep at once in a real cluster of this size. */
+    private static final int SWEEPERS = Integer.getInteger("frames.sweepers", 1);
     private static final int RATE = Integer.getInteger("frames.rate", 5000);
     private static final int MERCHANTS = Integer.getInteger("frames.merchants", 500);
     private static final int SECONDS = Integer.getInteger("frames.seconds", 5);
