@@ -101,13 +101,14 @@ final class Cluster {
                 plan.zones() == 0 ? "" : "zone-" + name % plan.zones(), replaces);
     }
 
-    /** Starts a node that has been added, once. Its number may be that of a node whose addition was lost. */
+    /** Starts a node that has been added. Its number may be that of a node whose addition was lost. */
     void setUp(Member member, ClusterMap map) {
         ClusterMap before = installed.get(member.id());
-        if (before != null && before.member(member.id()).url().equals(member.url())) return;
-        installed.put(member.id(), map);
-        machine(member.id()).kill();
-        erase(member.id());
+        if (before == null || !before.member(member.id()).url().equals(member.url())) {
+            installed.put(member.id(), map);
+            machine(member.id()).kill();
+            erase(member.id());
+        }
         start(member.id());
     }
 
@@ -188,6 +189,8 @@ final class Cluster {
     private void disown(NodeProcess node, String why) {
         diary.require(lostWrites, "No node stops without a reason", () -> why);
         if (node.isUp()) node.machine.kill();
+        // It may have been added again meanwhile.
+        if (node.id < map().members().size()) scheduler.after(Duration.ofSeconds(1), () -> start(node.id));
     }
 
     /** Starts a process on the spare machine that claims to be a node. */

@@ -26,6 +26,7 @@ final class Seeds {
 
     /** Whether to run {@link BareShards} in place of whole nodes. */
     private static final boolean BARE = Boolean.getBoolean("simulation.bare");
+    private static final int SEEDS_PER_COLLECTION = 16;
 
     private final Map<Rare, Integer> reached = new EnumMap<>(Rare.class);
     private final NavigableMap<Long, String> failures = new TreeMap<>();
@@ -80,7 +81,9 @@ final class Seeds {
     }
 
     private synchronized void add(Run.Result result) {
-        if (++passed % 1000 == 0) out.accept(passed + " seeds have passed");
+        if (++passed % 500 == 0) out.accept(passed + " seeds have passed");
+        // Only a full collection frees the memory that killed stores held outside the heap.
+        if (passed % SEEDS_PER_COLLECTION == 0) System.gc();
         attempts += result.attempts();
         simulated = simulated.plus(result.simulated());
         result.reached().forEach(state -> reached.merge(state, 1, Integer::sum));
