@@ -710,7 +710,7 @@ paths:
   /v1/routes:
     get:
       operationId: getRoutes
-      summary: Read which slots the node that answers is leading
+      summary: Read which slots the node that answers is leading or following
       description: A hint by which a client can save a hop. Any node answers any request.
       responses:
         '200':
@@ -719,19 +719,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes, shards, slots]
+                required: [nodes, shards, slots, followed]
                 properties:
                   nodes: {type: integer}
                   shards: {type: integer}
-                  slots:
-                    type: array
-                    items:
-                      type: object
-                      required: [from, to, shard]
-                      properties:
-                        from: {type: integer}
-                        to: {type: integer}
-                        shard: {type: integer}
+                  slots: {type: array, items: {$ref: '#/components/schemas/SlotRange'}, description: Those that it leads.}
+                  followed: {type: array, items: {$ref: '#/components/schemas/SlotRange'}, description: Those that it follows. Empty if it leads any.}
         default: {$ref: '#/components/responses/Problem'}
   /v1/cluster:
     get:
@@ -1080,6 +1073,13 @@ components:
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
 
   schemas:
+    SlotRange:
+      type: object
+      required: [from, to, shard]
+      properties:
+        from: {type: integer}
+        to: {type: integer}
+        shard: {type: integer}
     Call:
       type: object
       description: One line of at most 128 KiB.

@@ -10,14 +10,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.payledger.client.Destinations.Aim;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Keeps as many streams open as the calls can fill packets for, and gives each call to one. That is three for a quiet
  * client, and one for each node for a busy one. A client that has been idle for a while has none.
  *
- * <p>In a large cluster only some nodes lead. A client with enough calls for each shard <em>follows the leaders</em>: it
- * looks for them, and keeps streams to them alone. It stops if they fall behind, so that the other nodes share the work.
+ * <p>Where most nodes lead no shard, they have the time to read calls, and the leaders have none. A client with enough
+ * calls then looks for those <em>followers</em>, keeps streams to them alone, and sends each call to one of its own shard.
+ * It stops if they fall behind, so that all nodes share the work.
  */
 final class Streams {
     private static final Duration TICK = Duration.ofMillis(25);
@@ -31,11 +33,9 @@ final class Streams {
     private static final int LOAD_FOR_NODE = 512;
     /** One thread of a node reads a stream, so at this rate a node gets another. */
     private static final int RATE_FOR_THREAD = 40_000;
-    /** Fewer leaders than this would be swamped if they also did all the work of reading calls. */
-    private static final int FEWEST_LEADERS = 8;
-    /** Calls a second for each shard that earn a stream to its leader, which is eight to a packet. */
-    private static final int RATE_FOR_LEADER = 1_000;
-    /** How long a client goes on following the leaders, or leaving them alone, after the reason has passed. */
+    /** Calls a second for each follower that earn streams to them all, which is six to a packet. */
+    private static final int RATE_FOR_FOLLOWER = 750;
+    /** How long a client keeps to the followers, or to all nodes, after the reason has passed. */
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_SCOUTS = 4;
     private static final int TICKS_IN_RATE = 16;
@@ -57,15 +57,15 @@ final class Streams {
         boolean doubted;
         long restNanos = FIRST_REST_NANOS;
         long restUntilNanos = System.nanoTime();
-        /** When its node may next be asked whether it leads. */
+        /** When its node may next be asked whether it is a follower. */
         long scoutAfterNanos = restUntilNanos;
 
         Lane(URI node) {
             this.node = node;
         }
 
-        boolean leads() {
-            return stream != null && Leaders.leadsAny(stream.routes());
+        boolean follows() {
+            return stream != null && Aim.FOLLOWER.isMetBy(stream.routes());
         }
     }
 
@@ -76,7 +76,7 @@ final class Streams {
     private final List<Runnable> whenOpen = new ArrayList<>();
     private final LongAdder calls = new LongAdder();
     private final AtomicBoolean ticking = new AtomicBoolean();
-    private volatile Leaders leaders = Leaders.NONE;
+    private volatile Destinations destinations = Destinations.NONE;
     private long tickNanos = System.nanoTime();
     /** Whether any stream has opened. After that, one that is slow to open is taken for a busy node's, not a gateway's. */
     private boolean offered;
@@ -87,8 +87,8 @@ final class Streams {
     /** The streams that the calls have earned. It rises at once, and falls over some seconds. */
     private double demand;
     private int shards;
-    private long followUntilNanos = tickNanos;
-    private long spareUntilNanos = tickNanos;
+    private long followersUntilNanos = tickNanos;
+    private long allNodesUntilNanos = tickNanos;
 
     Streams(Transport transport, List<URI> nodes, String authorization) {
         this.transport = transport;
@@ -119,9 +119,9 @@ final class Streams {
     }
 
     private @Nullable Stream choose(Errand errand) {
-        Leaders known = leaders;
-        Stream leader = known.of(errand);
-        if (leader != null && cost(leader, errand) < FAILED_LAST) return leader;
+        Destinations known = destinations;
+        Stream nearest = known.of(errand);
+        if (nearest != null && cost(nearest, errand) < FAILED_LAST) return nearest;
         List<Stream> open = known.streams();
         if (open.isEmpty()) return null;
         // Of two at random, take the less busy. Look further only if neither will do.
@@ -150,7 +150,7 @@ final class Streams {
         streams.forEach(Stream::watch);
         boolean needed = measure(streams);
         arrange();
-        if (leaders.streams().stream().anyMatch(stream -> !stream.isSilent())) {
+        if (destinations.streams().stream().anyMatch(stream -> !stream.isSilent())) {
             for (Stream stream : streams) {
                 if (stream.isSilent()) stream.supersede().forEach(Errand::copy);
             }
@@ -186,11 +186,12 @@ final class Streams {
             nodes = Math.max(nodes, stream.routes().path("nodes").intValue(0));
             shards = stream.routes().path("shards").intValue(shards);
         }
-        if (shards >= FEWEST_LEADERS && shards <= MOST && shards < nodes && nodes == urls
-                && rate >= RATE_FOR_LEADER * shards) {
-            followUntilNanos = nowNanos + STEADY_NANOS;
+        int followers = nodes - shards;
+        if (nodes == urls && shards > 0 && followers > shards && followers <= MOST
+                && rate >= RATE_FOR_FOLLOWER * followers && rate < RATE_FOR_THREAD * followers) {
+            followersUntilNanos = nowNanos + STEADY_NANOS;
         }
-        if (load > LOAD_FOR_NODE * shards) spareUntilNanos = nowNanos + STEADY_NANOS;
+        if (load > LOAD_FOR_NODE * nodes) allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
                 nodes * Math.floor(rate / nodes / RATE_FOR_THREAD));
@@ -209,13 +210,13 @@ final class Streams {
         // A second stream to a node is no stand-in for one to a node that is down.
         int reach = Math.max(wanted, urls);
         long nowNanos = System.nanoTime();
-        boolean following = nowNanos - followUntilNanos < 0 && nowNanos - spareUntilNanos >= 0;
-        boolean seeking = following && leaders.shardsWithLeader() < shards;
+        boolean toFollowers = nowNanos - followersUntilNanos < 0 && nowNanos - allNodesUntilNanos >= 0;
+        boolean seeking = toFollowers && destinations.followers() < urls - shards;
         int scouts = 0;
         for (int i = 0; i < lanes.size(); i++) {
             Lane lane = lanes.get(i);
-            boolean keep = (following && lane.leads())
-                    || ((seeking || !following) && i < reach && well < wanted && kept < 2 * wanted);
+            boolean keep = (toFollowers && lane.follows())
+                    || ((seeking || !toFollowers) && i < reach && well < wanted && kept < 2 * wanted);
             boolean scout = seeking && !keep && i < urls && maySendScout(lane, scouts, nowNanos);
             Stream stream = tend(lane, keep || scout);
             if (scout && stream != null && stream.quietNanos() < transport.silence().toNanos()) scouts++;
@@ -224,19 +225,19 @@ final class Streams {
             if (!stream.isSilent()) well++;
             if (stream.hasOpened()) open.add(stream);
         }
-        boolean first = leaders.streams().isEmpty() && !open.isEmpty();
+        boolean first = destinations.streams().isEmpty() && !open.isEmpty();
         List<JsonNode> routes = open.stream().map(Stream::routes).toList();
-        // If few of its nodes lead, as when three have one shard, the others had better do the work of reading calls.
-        boolean direct = following || 4 * routes.stream().filter(Leaders::leadsAny).count() >= 3L * open.size();
-        if (!leaders.isFor(open, routes, direct)) leaders = new Leaders(open, routes, direct);
+        boolean mostLead = 4 * routes.stream().filter(Aim.LEADER::isMetBy).count() >= 3L * open.size();
+        Aim aim = toFollowers ? Aim.FOLLOWER : mostLead ? Aim.LEADER : Aim.ANY_NODE;
+        if (!destinations.isFor(open, routes, aim)) destinations = new Destinations(open, routes, aim);
         if (first) whenOpen.forEach(transport::execute);
     }
 
-    /** A scout is a stream that only finds out whether its node leads. One that is under way is let finish. */
+    /** A scout is a stream that only finds out whether its node is a follower. One that is under way is let finish. */
     private static boolean maySendScout(Lane lane, int scouts, long nowNanos) {
         if (lane.stream == null) return scouts < MOST_SCOUTS && nowNanos - lane.scoutAfterNanos >= 0;
         lane.scoutAfterNanos = nowNanos + STEADY_NANOS;
-        return !lane.stream.hasOpened() || lane.leads();
+        return !lane.stream.hasOpened() || lane.follows();
     }
 
     private @Nullable Stream tend(Lane lane, boolean keep) {

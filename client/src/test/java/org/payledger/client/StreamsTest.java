@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -116,35 +115,38 @@ class StreamsTest {
     }
 
     @Test
-    void aBusyClientFindsTheLeadersOfALargeClusterAndFollowsOneThatMoves() throws IOException {
+    void aBusyClientSendsEachCallToAFollowerOfItsShardAlsoAfterAnElection() throws IOException {
         List<StreamingNode> all = new ArrayList<>();
         try {
-            for (int i = 0; i < 24; i++) {
+            for (int i = 0; i < 6; i++) {
                 var node = new StreamingNode();
-                node.size = "\"nodes\":24,\"shards\":8";
-                if (i < 8) node.slots = "[{\"from\":%d,\"to\":%d,\"shard\":%d}]".formatted(2048 * i, 2048 * (i + 1), i);
+                node.size = "\"nodes\":6,\"shards\":2";
+                String range = "[{\"from\":%d,\"to\":%d,\"shard\":%d}]".formatted(i / 3 * 8192, (i / 3 + 1) * 8192,
+                        i / 3);
+                node.slots = i % 3 == 0 ? range : "[]";
+                node.followed = i % 3 == 0 ? "[]" : range;
                 all.add(node);
             }
             LedgerClient busy = LedgerClient.builder(all.stream().map(StreamingNode::url).toList(), "secret").build();
-            transferUntilOnlyLeadersAreCalled(busy, all);
-            all.get(20).slots = all.get(0).slots;
-            all.get(0).slots = "[]";
-            Collections.swap(all, 0, 20);
-            transferUntilOnlyLeadersAreCalled(busy, all);
+            transferUntilOnlyFollowersAreCalled(busy, all);
+            all.get(1).slots = all.get(0).followed = all.get(0).slots;
+            all.get(0).slots = all.get(1).followed = "[]";
+            transferUntilOnlyFollowersAreCalled(busy, all);
         } finally {
             all.forEach(StreamingNode::close);
         }
     }
 
-    /** Node I leads shard I. The test's timeout ends this if it never comes to pass. */
-    private static void transferUntilOnlyLeadersAreCalled(LedgerClient busy, List<StreamingNode> all) {
+    /** Shard S is on nodes 3S to 3S + 2. The test's timeout ends this if it never comes to pass. */
+    private static void transferUntilOnlyFollowersAreCalled(LedgerClient busy, List<StreamingNode> all) {
         do {
             all.forEach(node -> node.lines.clear());
-            IntStream.range(0, 4_000).mapToObj(i -> busy.transfer("k" + i, TRANSFER)).toList()
+            IntStream.range(0, 3_000).mapToObj(i -> busy.transfer("k" + i, TRANSFER)).toList()
                     .forEach(outcome -> outcome.join().orThrow());
             assertThat(Thread.interrupted()).isFalse();
-        } while (all.stream().allMatch(node -> node.lines.isEmpty()) || !IntStream.range(0, all.size())
-                .allMatch(i -> all.get(i).lines.stream().allMatch(line -> Targets.key(key(line)) / 2048 == i)));
+        } while (!IntStream.range(0, all.size())
+                .allMatch(i -> all.get(i).lines.isEmpty() == all.get(i).followed.equals("[]")
+                        && all.get(i).lines.stream().allMatch(line -> Targets.key(key(line)) / 8192 == i / 3)));
     }
 
     @Test
