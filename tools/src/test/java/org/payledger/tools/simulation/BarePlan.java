@@ -29,16 +29,17 @@ record BarePlan(Theme theme, LedgerRules rules, int shards, int spareShards, int
             Theme.RESTORE, Theme.API_KEYS, Theme.PLAIN, Theme.LONG_STOP);
 
     static BarePlan draw(long seed, RandomGenerator random) {
-        Theme theme = seed % 67 == 9
+        Theme theme = seed % 29 == 9
                 ? Theme.HOARD
                 : seed % 17 == 10 ? Theme.CROWD : TURNS.get(Math.floorMod(seed, TURNS.size()));
         LedgerRules usual = LedgerRules.defaults(random.nextLong());
         boolean brief = theme == Theme.KEYS_EXPIRE;
         var rules = new LedgerRules(usual.ledgerId(),
                 brief ? random.nextLong(300_000, 2_000_000) : usual.windowMicros(),
-                brief ? 30_000_000 : usual.retentionMicros(), random.nextBoolean() ? 500_000 : usual.pendingMicros(),
+                brief ? 45_000_000 : usual.retentionMicros(), random.nextBoolean() ? 500_000 : usual.pendingMicros(),
                 random.nextBoolean() ? random.nextLong(1, 500_000) : usual.idleMicros());
-        return new BarePlan(theme, rules, random.nextInt(1, 5), random.nextInt(3), random.nextInt(1, 5),
+        return new BarePlan(theme, rules, random.nextInt(1, 5), theme == Theme.API_KEYS ? 2 : random.nextInt(3),
+                random.nextInt(1, 5),
                 random.nextInt(8) == 0,
                 new Population(2, 1, random.nextInt(1, 4), random.nextInt(1, 3), random.nextInt(2, 8)),
                 theme == Theme.CROWD ? 150 : random.nextInt(5, 40));

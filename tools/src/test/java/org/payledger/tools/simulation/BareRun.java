@@ -78,7 +78,9 @@ final class BareRun {
         if (plan.theme() == BarePlan.Theme.HOARD) sequels.hoard(millis);
         for (int left = random.nextInt(10); left > 0; left--)
             within(millis, () -> disturb(true));
+        if (plan.theme() == BarePlan.Theme.KEYS_EXPIRE) sequels.abandon(millis, ledger.rules().window());
         if (plan.theme() == BarePlan.Theme.DATES_JUMP) {
+            sequels.holdThroughJumps(millis);
             for (int left = random.nextInt(1, 4); left > 0; left--)
                 within(millis, this::jumpDates);
         }
@@ -126,6 +128,7 @@ final class BareRun {
                 ? ledger.shards
                 : List.of(ledger.shards.get(random.nextInt(ledger.shards.size())));
         shards.forEach(shard -> shard.jumpMicros = offset);
+        if (random.nextBoolean()) shards.forEach(shard -> shard.changeLeader(0, true));
         if (random.nextBoolean()) ledger.anyGateway().advanceTime(shards.getFirst().date());
     }
 

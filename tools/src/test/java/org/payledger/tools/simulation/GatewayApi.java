@@ -21,6 +21,8 @@ import java.util.function.Function;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Invalid;
+import org.payledger.ledger.gateway.Receipt;
+import org.payledger.ledger.gateway.Submitter;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -32,6 +34,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.Refusal.Reason;
 import org.payledger.ledger.model.Tracked;
@@ -62,7 +65,7 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
                     .createAccount(new AccountDefinition(open.id(), AccountKind.valueOf(constant(open.kind())),
                             open.currency(), open.openingBalance(), open.creditLimit()))
                     .thenApply(outcome -> written(outcome, account -> Map.of("id", account.id())));
-            case Operation.Keyed keyed -> gateway.submit(keyed.key(), order(keyed), wanted)
+            case Operation.Keyed keyed -> submit(keyed)
                     .thenApply(outcome -> written(outcome, views::created));
             case Operation.Notify notify -> deliver(notify).thenApply(delivery -> switch (delivery) {
                 case APPLIED, CONTRADICTED -> reply(200, false, Map.of());
@@ -96,6 +99,33 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         };
     }
 
+    /** This is the way that the API takes, on which a retry joins the attempt that it repeats. */
+    private CompletableFuture<Outcome<Recorded>> submit(Operation.Keyed keyed) {
+        var outcome = new CompletableFuture<Outcome<Recorded>>();
+        gateway.submit(keyed.key(), order(keyed), new Submitter() {
+            @Override
+            public boolean isWaiting() {
+                return wanted.getAsBoolean();
+            }
+
+            @Override
+            public void paid(Receipt receipt) {
+                decided(new Outcome.Applied<>(receipt.recorded(), false));
+            }
+
+            @Override
+            public void decided(Outcome<Recorded> result) {
+                outcome.complete(result);
+            }
+
+            @Override
+            public void failed(Throwable failure) {
+                outcome.completeExceptionally(failure);
+            }
+        });
+        return outcome;
+    }
+
     private Order order(Operation.Keyed keyed) {
         Metadata none = Metadata.NONE;
         return switch (keyed) {
@@ -121,16 +151,19 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
 
     private CompletableFuture<Delivery> deliver(Operation.Notify notify) {
         var said = notify.fact();
-        Fact fact = new Fact(Fact.Type.valueOf(constant(said.type())),
+        Fact fact = new Fact(Fact.Type.valueOf(constant(said.type().replace("processing", "succeeded"))),
                 requireNonNullElse(said.refund(), requireNonNullElse(said.dispute(), "")), said.amount());
-        Notice notice = Notice.of(fact);
+        Notice notice = new Notice.Plain(fact,
+                notify.channel() instanceof Operation.Channel.Dated(Instant time) ? GatewayViews.micros(time) : 0);
         if (notify.channel() instanceof Operation.Channel.Stripe event) {
-            var charge = new Charge("", event.charge(), event.currency(), event.amount(), event.captured(),
-                    event.created() * 1_000_000, true);
+            var charge = new Charge(notify.payment() == null ? Operation.Channel.Stripe.STRANGER : "", event.charge(),
+                    event.currency(), event.amount(), event.captured(),
+                    event.created() * 1_000_000, notify.payment() != null);
             notice = switch (fact.type()) {
-                case PAYMENT_SUCCEEDED -> new Notice.Captured(charge);
+                case PAYMENT_SUCCEEDED ->
+                    said.type().endsWith("processing") ? new Notice.Processing(charge) : new Notice.Captured(charge);
                 case PAYMENT_FAILED -> new Notice.Failed(charge);
-                case REFUND_SUCCEEDED, REFUND_FAILED -> new Notice.Refund(charge, fact, "", 0);
+                case REFUND_SUCCEEDED, REFUND_FAILED -> new Notice.Refund(charge, fact, event.label(), 0);
                 case DISPUTE_OPENED, DISPUTE_LOST, DISPUTE_WON ->
                     new Notice.Dispute(charge, fact, event.reinstated(), 0);
             };
@@ -152,18 +185,19 @@ record GatewayApi(Gateway gateway, BooleanSupplier wanted) {
         int limit = Integer.parseInt(requireNonNull(query.get("limit")));
         String when = query.getOrDefault("as_of", query.get("from"));
         Long time = when == null ? null : GatewayViews.micros(Instant.parse(when));
+        Long to = query.containsKey("to") ? GatewayViews.micros(Instant.parse(query.get("to"))) : null;
         String[] path = target.getPath().split("/", -1);
         return switch (path[2]) {
             case "feed" -> path.length == 3
                     ? completedFuture(Map.of("partitions", gateway.shards()))
-                    : gateway.feed(Integer.parseInt(path[3]), null, cursor, limit)
+                    : gateway.feed(Integer.parseInt(path[3]), time, cursor, limit)
                             .thenApply(page -> GatewayViews.page(page, views::transaction));
             case "balances" -> gateway.balances(time, cursor, limit).thenApply(page -> GatewayViews.page(page,
                     row -> new Views.Balance(row.id(), row.currency(), row.balance().longValueExact())));
-            case "accounts" -> gateway.statement(path[3], time, null, cursor, limit)
+            case "accounts" -> gateway.statement(path[3], time, to, cursor, limit)
                     .thenApply(found -> views.statement(path[3], found.orElseThrow()));
             case "payments" -> gateway
-                    .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), null, null, cursor,
+                    .payments(requireNonNull(query.getOrDefault("merchant", query.get("customer"))), time, to, cursor,
                             limit)
                     .thenApply(found -> GatewayViews.page(found.orElseThrow(), views::payment));
             case "exceptions" -> gateway.anomalies(!query.containsKey("status"), cursor, limit)

@@ -48,6 +48,7 @@ record GatewayViews(Ids ids) {
     static Views.ListedException exception(Anomaly.Listed listed, @Nullable String note) {
         Anomaly anomaly = listed.anomaly();
         return new Views.ListedException(listed.id(), word(anomaly.kind()), anomaly.subject(), anomaly.detail(),
+                instant(anomaly.created()),
                 anomaly.note(), !Objects.equals(note, anomaly.note()));
     }
 

@@ -39,17 +39,17 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
 
     /** One payment, one key with no payment yet, or one account gets a history of thousands. */
     void hoard(long millis) {
-        int count = random.nextInt(1000, 2000);
+        int count = 300 << random.nextInt(4);
         Pay pay = pay("hoarded", 100_000);
         BiConsumer<Long, IntFunction<Operation>> flood = (spread, each) -> IntStream.range(0, count)
                 .forEach(i -> callers.later(random.nextLong(spread), () -> callers.send(each.apply(i))));
         IntFunction<Fact> fact = i -> i % 8 == 0
                 ? Fact.ofDispute("opened", "dp" + i, 1 + i % 3)
                 : Fact.ofRefund("succeeded", "re" + i, 1 + i % 5);
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(5)) {
             case 0 -> callers.whenApplied(pay,
                     id -> flood.accept(millis, i -> new Notify("e" + i, id, null, fact.apply(i))));
-            case 1 -> {
+            case 1, 3 -> {
                 flood.accept(millis, i -> new Notify("e" + i, null, pay.key(), fact.apply(i)));
                 callers.later(millis + random.nextLong(5000), () -> callers.send(pay));
             }
@@ -57,6 +57,23 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
             default -> flood.accept(millis, i -> pay("again " + i, 1));
         }
         ledger.diary().reached.add(Rare.HOARD);
+    }
+
+    /** Some requests are tried once, and then not until their window has passed. Another body shows that each key was claimed. */
+    void abandon(long millis, Duration window) {
+        for (int number = 0; number < 4; number++) {
+            Pay pay = pay("abandoned " + number, 5);
+            long at = random.nextLong(millis);
+            callers.later(at, () -> callers.once(0, pay));
+            callers.later(at + random.nextLong(500), () -> callers.send(pay(pay.key(), 6),
+                    _ -> callers.later(window.plus(BarePlan.SETTLING).toMillis(), () -> callers.send(pay))));
+        }
+    }
+
+    /** No jump of the clocks may end these, nor a restart during one. */
+    void holdThroughJumps(long millis) {
+        callers.whenApplied(new PlaceHold("for an hour", SHOPPER, MERCHANT, 5, EUR, 3600),
+                hold -> callers.later(millis + 1000, () -> callers.send(new Capture("in time", hold, 5, 0))));
     }
 
     /** Keys come again around the end of their lives, and payments come too late for the facts that waited for them. */
@@ -86,7 +103,7 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
     void stopWithHoldsOpen() {
         for (Duration stop : List.of(BarePlan.LONG_STOP.minusHours(2), Duration.ofHours(2))) {
             List<String> holds = new ArrayList<>();
-            for (long seconds : List.of(5L, Duration.ofDays(30).toSeconds())) {
+            for (long seconds : List.of(5L, stop.multipliedBy(2).toSeconds())) {
                 callers.whenApplied(new PlaceHold(stop + " " + seconds, SHOPPER, MERCHANT, 5, EUR, seconds),
                         holds::add);
             }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.payledger.tools.chaos.check.Checker;
 import org.payledger.tools.chaos.check.Findings;
+import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
@@ -73,12 +74,17 @@ final class Traffic {
         all.add(new Story(8, new Processors(callers, people, recorder, random, null)::next));
         all.addAll(List.of(reading(() -> readers.snapshot(random)), reading(() -> readers.balances(random, 5)),
                 reading(() -> readers.statement(random)), reading(() -> readers.statementInTinyPages(random)),
-                reading(() -> readers.payments(random)),
+                reading(() -> readers.payments(random)), reading(() -> readers.rewind(random)),
                 reading(() -> subscribers.computeIfAbsent(random.nextInt(ledger.shards()), Subscriber::new)
                         .catchUp())));
         double share = random.nextDouble(0.1, 1);
         while (stories.isEmpty())
             all.stream().filter(_ -> random.nextDouble() < share).forEach(stories::add);
+        // A rare story finds its rare races only in a run that keeps telling it.
+        if (random.nextBoolean()) {
+            stories.add(new Story(1 + stories.stream().mapToInt(Story::weight).sum() / 8,
+                    all.get(random.nextInt(all.size())).tell()));
+        }
     }
 
     void openAccounts() {
@@ -102,7 +108,12 @@ final class Traffic {
 
     /** Once the faults have stopped: empties the small accounts, and sends everything again. */
     void probe() {
-        people.accounts().stream().filter(account -> account.id().startsWith("small")).forEach(this::spendExactly);
+        List<OpenAccount> small = recorder.exchanges().stream().filter(exchange -> exchange.reply().succeeded())
+                .map(Exchange::operation).filter(OpenAccount.class::isInstance).map(OpenAccount.class::cast).distinct()
+                .filter(account -> account.openingBalance() < 10_000).toList();
+        small.forEach(account -> callers.send(new ReadAccount("owed:" + account.id(), null)));
+        callers.awaitAnswers();
+        small.forEach(this::spendExactly);
         callers.awaitAnswers();
         Readers.lastRequests(recorder.exchanges()).forEach(callers::send);
         Readers.strayNotices(recorder.exchanges()).forEach(callers::send);
@@ -132,7 +143,6 @@ final class Traffic {
 
     /** The model sees a spending right that was lost or made only if somebody tries to use it. */
     private void spendExactly(OpenAccount account) {
-        callers.send(new ReadAccount("owed:" + account.id(), null));
         callers.send(new ReadAccount(account.id(), null), reply -> {
             long available = Math.max(0, reply.as(Views.Account.class).available());
             callers.send(payOut(account, available + 1), _ -> {

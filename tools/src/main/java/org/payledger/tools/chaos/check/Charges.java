@@ -26,16 +26,22 @@ import org.payledger.tools.chaos.history.Window;
 final class Charges {
     private static final class Charge {
         final Stripe first;
+        final boolean trusted;
         final Set<Fact> facts = new HashSet<>();
         final Map<String, Long> reinstated = new HashMap<>();
         long captured;
 
-        Charge(Stripe first) {
+        Charge(Stripe first, boolean trusted) {
+            this.trusted = trusted;
             this.first = first;
         }
 
+        boolean failed() {
+            return facts.contains(Fact.FAILED);
+        }
+
         boolean stands() {
-            return !facts.contains(Fact.FAILED);
+            return !failed() && facts.contains(Fact.SUCCEEDED);
         }
     }
 
@@ -49,7 +55,7 @@ final class Charges {
     }
 
     void add(Notify notify, Stripe stripe, Window window) {
-        Charge charge = charges.computeIfAbsent(stripe.charge(), _ -> new Charge(stripe));
+        Charge charge = charges.computeIfAbsent(stripe.charge(), _ -> new Charge(stripe, notify.paymentKey() == null));
         Fact fact = notify.fact();
         charge.facts.add(fact);
         charge.captured = Math.max(charge.captured, stripe.captured());
@@ -73,10 +79,11 @@ final class Charges {
         List<Long> unpaired = new ArrayList<>(requests);
         Charge bound = bound();
         if (bound == null) {
-            if (inCurrency().anyMatch(charge -> !charge.stands())) state.join(Fact.FAILED);
+            if (believed().anyMatch(Charge::failed)) state.join(Fact.FAILED);
         } else {
             state.leaveUncaptured(terms.amount() - bound.captured);
             for (Fact fact : bound.facts) {
+                if (fact.equals(Fact.PROCESSING)) continue;
                 state.join(new Fact(fact.type(), fact.refund(), fact.dispute(),
                         fact.amount() - bound.reinstated.getOrDefault(fact.dispute(), 0L)));
             }
@@ -89,11 +96,17 @@ final class Charges {
         return state;
     }
 
+    boolean isProcessing() {
+        return believed().anyMatch(charge -> charge.facts.contains(Fact.PROCESSING));
+    }
+
     List<Matter> matters() {
         List<Matter> matters = new ArrayList<>(state().excess(terms));
         charges.forEach((id, charge) -> {
             if (!charge.first.currency().equals(terms.currency())) {
                 matters.add(Matter.of("contradiction", charge.first.currency(), id));
+            } else if (!charge.trusted) {
+                matters.add(Matter.of("unmatched", id));
             } else if (charge.stands() && !charge.equals(bound())) {
                 matters.add(Matter.of("second_charge", id, charge.captured));
             }
@@ -101,12 +114,13 @@ final class Charges {
         return matters;
     }
 
-    private Stream<Charge> inCurrency() {
-        return charges.values().stream().filter(charge -> charge.first.currency().equals(terms.currency()));
+    private Stream<Charge> believed() {
+        return charges.values().stream()
+                .filter(charge -> charge.trusted && charge.first.currency().equals(terms.currency()));
     }
 
     private @Nullable Charge bound() {
-        return inCurrency().filter(Charge::stands).min(Comparator.comparingLong(charge -> charge.first.created()))
+        return believed().filter(Charge::stands).min(Comparator.comparingLong(charge -> charge.first.created()))
                 .orElse(null);
     }
 

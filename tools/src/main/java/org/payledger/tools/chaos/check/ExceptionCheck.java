@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Journal.Commit;
 import org.payledger.tools.chaos.check.Listed.Matter;
 import org.payledger.tools.chaos.check.Payments.Known;
@@ -22,16 +23,15 @@ import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
 import org.payledger.tools.chaos.history.Operation.CloseException;
-import org.payledger.tools.chaos.history.Operation.TakeSnapshot;
 import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.ListedException;
-import org.payledger.tools.chaos.history.Views.Snapshot;
 import org.payledger.tools.chaos.history.Window;
 
 /** A payment's exceptions are a function of its facts, whatever their order and whatever failed meanwhile. */
 record ExceptionCheck(History history, Listing.Exceptions listing, Listed listed, Payments payments,
         Findings findings) {
     private static final String OVERDUE = "pending_too_long";
+    private static final int SLOW_CHARGE = 21;
 
     void run(Journal journal) {
         Set<List<String>> distinct = new HashSet<>();
@@ -39,16 +39,12 @@ record ExceptionCheck(History history, Listing.Exceptions listing, Listed listed
             findings.expect(EXCEPTIONS, distinct.add(List.of(row.kind(), row.subject(), row.detail())),
                     () -> "listed twice: " + row);
         }
-        Instant latest = history.exchanges().stream()
-                .filter(exchange -> exchange.operation() instanceof TakeSnapshot && exchange.reply().succeeded())
-                .map(exchange -> exchange.reply().as(Snapshot.class).asOf()).max(Instant::compareTo)
-                .orElse(Instant.MAX);
         for (Commit commit : journal.commits()) {
             Known payment = payments.withId(commit.transaction().id());
             if (payment == null || payments.isInDoubt(payment)) continue;
             Charges charges = payments.chargesOf(payment);
             compare(payment, charges == null ? matters(payment) : charges.matters());
-            if (charges == null) overdue(payment, Duration.between(commit.transaction().time(), latest));
+            overdue(payment, charges, commit.transaction().time());
         }
         closings();
     }
@@ -65,8 +61,7 @@ record ExceptionCheck(History history, Listing.Exceptions listing, Listed listed
                 () -> "expected " + expected + ", not " + actual + ", for " + payment);
     }
 
-    /** The clients' notices bear no times, so nothing can show that a win came after a loss. */
-    private static List<Matter> matters(Known payment) {
+    private List<Matter> matters(Known payment) {
         Set<Fact> facts = payment.facts().keySet();
         List<Matter> matters = new ArrayList<>();
         if (facts.contains(Fact.FAILED) && facts.stream().anyMatch(Fact::confirms))
@@ -76,24 +71,33 @@ record ExceptionCheck(History history, Listing.Exceptions listing, Listed listed
             String id = requireNonNull(part.getFirst().part());
             LongSummaryStatistics amounts = part.stream().mapToLong(Fact::amount).summaryStatistics();
             if (amounts.getMin() < amounts.getMax()) matters.add(Matter.of("contradiction", id, amounts.getMax()));
-            if (part.stream().map(Fact::type).toList().containsAll(List.of("dispute.lost", "dispute.won")))
+            if (part.stream().map(Fact::type).toList().containsAll(List.of("dispute.lost", "dispute.won"))
+                    && !wasWonLast(payment, id, amounts.getMax()))
                 matters.add(Matter.of("contradiction", id, "won", "lost"));
         }
         matters.addAll(payment.stateFrom(_ -> true).excess(payment.terms()));
         return matters;
     }
 
-    private void overdue(Known payment, Duration ledgerAge) {
+    private boolean wasWonLast(Known payment, String dispute, long amount) {
+        Instant lost = payments.timeOf(payment, Fact.ofDispute("lost", dispute, amount));
+        Instant won = payments.timeOf(payment, Fact.ofDispute("won", dispute, amount));
+        return lost != null && won != null && won.isAfter(lost);
+    }
+
+    /** A slow charge gets longer. Whatever was listed before it was heard of has closed itself. */
+    private void overdue(Known payment, @Nullable Charges charges, Instant made) {
+        Rules rules = history.rules();
+        boolean pending = (charges == null ? payment.stateFrom(_ -> true) : charges.state()).status().equals("pending");
+        Duration limit = rules.pending().multipliedBy(charges != null && charges.isProcessing() ? SLOW_CHARGE : 1);
         List<ListedException> rows = listed.about(payment.id()).stream().filter(row -> row.kind().equals(OVERDUE))
                 .toList();
-        Rules rules = history.rules();
-        boolean silent = payment.stateFrom(_ -> true).status().equals("pending");
-        boolean due = Duration.ofNanos(listing.window().start() - payment.made().end())
-                .compareTo(rules.pending().plus(rules.allowance())) > 0;
-        findings.expect(EXCEPTIONS, rows.isEmpty()
-                ? !(silent && due)
-                : ledgerAge.compareTo(rules.pending()) > 0 && (silent || !rows.getFirst().isOpen()),
-                () -> "at the age of " + ledgerAge + ", " + payment + " has " + rows);
+        boolean due = pending && Duration.ofNanos(listing.window().start() - payment.made().end())
+                .compareTo(limit.plus(rules.allowance())) > 0;
+        findings.expect(EXCEPTIONS, (!due || !rows.isEmpty()) && rows.stream().allMatch(row -> row.isOpen()
+                ? pending && row.created().isAfter(made.plus(limit))
+                : row.created().isAfter(made.plus(rules.pending()))),
+                () -> payment + ", made at " + made + ", has " + rows);
     }
 
     /** The first note stands, and only an exception about a payment can be withdrawn before it is closed. */

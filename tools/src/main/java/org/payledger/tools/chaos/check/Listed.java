@@ -26,12 +26,11 @@ final class Listed {
 
         /** The words must come in their order. */
         boolean is(ListedException listed) {
-            if (!listed.kind().equals(kind)) return false;
-            int found = 0;
-            for (String word : BETWEEN_WORDS.split(listed.detail(), -1)) {
-                if (found < words.size() && word.equals(words.get(found))) found++;
-            }
-            return found == words.size();
+            String text = " " + BETWEEN_WORDS.matcher(listed.detail()).replaceAll(" ") + " ";
+            int at = listed.kind().equals(kind) ? 0 : -1;
+            for (int i = 0; i < words.size() && at >= 0; i++)
+                at = text.indexOf(" " + words.get(i) + " ", at);
+            return at >= 0;
         }
     }
 

@@ -62,6 +62,7 @@ final class ListingCheck {
             case Listing.Balances balances -> balances(balances);
             case Listing.Statement statement -> statement(statement);
             case Listing.Payments list -> paymentList(list);
+            case Listing.Rewound page -> rewound(page);
             case Listing.FollowedFeed feed -> followed(feed);
             case Listing.Order order -> OrderCheck.run(order, payments, findings);
             case Listing.Exceptions _ -> {
@@ -106,6 +107,7 @@ final class ListingCheck {
             }
         }
         List<StatementRow> rows = statement.rows();
+        findings.expect(LISTS, rows.stream().allMatch(row -> row.amount() != 0), () -> name + " has an empty row");
         rows.forEach(row -> missing.add(row.transaction() + " at " + row.time(), -row.amount()));
         findings.expect(LISTS, missing.allZero(),
                 () -> name + " lacks " + missing.byName().entrySet().stream().limit(5).toList());
@@ -124,11 +126,22 @@ final class ListingCheck {
         Set<String> unexplained = new HashSet<>(list.ids());
         findings.expect(LISTS, unexplained.size() == list.ids().size(), () -> name + " repeat");
         for (Commit commit : paymentsByParty.getOrDefault(list.account(), List.of())) {
-            if (window.before(commit.window())) continue;
+            Instant time = commit.transaction().time();
+            if (window.before(commit.window()) || !time.isAfter(list.from()) || time.isAfter(list.to())) continue;
             findings.expect(LISTS, unexplained.remove(commit.transaction().id()) || !commit.window().before(window),
                     () -> name + " miss " + commit);
         }
         findings.expect(LISTS, unexplained.isEmpty(), () -> name + " also hold " + unexplained);
+    }
+
+    private void rewound(Listing.Rewound page) {
+        List<Commit> commits = journal.partitions().get(page.partition());
+        List<Commit> rest = commits.subList(
+                Books.count(commits, commit -> !commit.transaction().time().isAfter(page.from())), commits.size());
+        findings.expect(LISTS, page.ids().isEmpty()
+                ? rest.isEmpty() || !rest.getFirst().window().before(page.window())
+                : page.ids().equals(rest.stream().limit(page.ids().size()).map(row -> row.transaction().id()).toList()),
+                page::toString);
     }
 
     private void followed(Listing.FollowedFeed feed) {

@@ -76,7 +76,7 @@ final class PaymentState {
     List<Listed.Matter> excess(Terms terms) {
         long excess = uncaptured + sum(refunds, "succeeded") + sum(disputes, "open") + sum(disputes, "lost")
                 - terms.amount();
-        return excess <= 0 || status.equals("failed") ? List.of() : List.of(Listed.Matter.of("excess", "by", excess));
+        return excess <= 0 || status.equals("failed") ? List.of() : List.of(Listed.Matter.of("excess", "by " + excess));
     }
 
     /** What the merchant can still give back. */

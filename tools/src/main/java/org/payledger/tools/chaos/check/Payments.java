@@ -1,10 +1,13 @@
 package org.payledger.tools.chaos.check;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Outcomes.Outcome;
@@ -12,6 +15,7 @@ import org.payledger.tools.chaos.check.PaymentState.Terms;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.Fact;
 import org.payledger.tools.chaos.history.History;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Capture;
 import org.payledger.tools.chaos.history.Operation.Channel.Stripe;
 import org.payledger.tools.chaos.history.Operation.Notify;
@@ -37,6 +41,7 @@ final class Payments {
 
     private final Map<String, Known> byId = new HashMap<>();
     private final Map<String, Charges> charged = new HashMap<>();
+    private final Map<List<Object>, Instant> times = new HashMap<>();
     private final Set<String> inDoubt = new HashSet<>();
     private final Rules rules;
     private final Outcomes outcomes;
@@ -81,6 +86,12 @@ final class Payments {
         return charged.get(payment.id());
     }
 
+    /** The latest time that the processor gave a fact, if it gave any. */
+    @Nullable
+    Instant timeOf(Known payment, Fact fact) {
+        return times.get(List.of(payment.id(), fact));
+    }
+
     /** Whether one copy of some fact was given up, while another may have reached the payment. */
     boolean isInDoubt(Known payment) {
         return inDoubt.contains(payment.id());
@@ -122,6 +133,8 @@ final class Payments {
         Known payment = namedBy(notify, exchange.sent());
         if (payment == null || exchange.reply().status() == 404) return;
         Window window = exchange.window();
+        if (notify.channel() instanceof Operation.Channel.Dated(Instant time))
+            times.merge(List.of(payment.id(), notify.fact()), time, BinaryOperator.maxBy(Instant::compareTo));
         if (notify.channel() instanceof Stripe stripe && stripe.created() > 0) {
             charged.computeIfAbsent(payment.id(), _ -> new Charges(payment.terms())).add(notify, stripe, window);
         } else if (exchange.reply().status() != 200 && listed.isUnmatched(notify)) {

@@ -7,6 +7,9 @@ public record Fact(String type, @Nullable String refund, @Nullable String disput
     public static final Fact SUCCEEDED = new Fact("payment.succeeded", null, null, 0);
     public static final Fact FAILED = new Fact("payment.failed", null, null, 0);
 
+    /** Only a charge can report this. */
+    public static final Fact PROCESSING = new Fact("payment.processing", null, null, 0);
+
     /** Whether this is the processor's word that the payment succeeded. Its refunds and disputes imply that. */
     public boolean confirms() {
         return !equals(FAILED) && !type.equals("refund.requested");

@@ -13,8 +13,11 @@ public sealed interface Listing {
     record Statement(Window window, String account, @Nullable Instant from, Instant asOf, long openingBalance,
             long closingBalance, List<StatementRow> rows) implements Listing {}
 
-    /** The ids of the payments that an account made or took. */
-    record Payments(Window window, String account, List<String> ids) implements Listing {}
+    /** The ids of the payments that an account made or took, after one time and up to another. */
+    record Payments(Window window, String account, Instant from, Instant to, List<String> ids) implements Listing {}
+
+    /** The ids on the first page of a partition of the feed after a time. */
+    record Rewound(Window window, int partition, Instant from, List<String> ids) implements Listing {}
 
     /** The open and the closed exceptions, once every write had its answer. */
     record Exceptions(Window window, List<Views.ListedException> rows) implements Listing {}

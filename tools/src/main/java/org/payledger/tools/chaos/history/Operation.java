@@ -24,13 +24,24 @@ public sealed interface Operation {
         /** Pushed in the ledger's own format. */
         record Webhook() implements Channel {}
 
+        /** The same, with the processor's time. */
+        record Dated(Instant timestamp) implements Channel {}
+
         /**
          * Pushed as Stripe's event about a charge. A number that the event leaves out is 0.
          *
          * @param created in seconds. A payment's only charge needs none, if it is captured whole
+         * @param label the id of the request that a refund carries out, or empty
          */
-        record Stripe(String charge, long created, long amount, long captured, long reinstated,
-                String currency) implements Channel {}
+        record Stripe(String charge, long created, long amount, long captured, long reinstated, String currency,
+                String label) implements Channel {
+            /** An event that names a key comes from this connected account, which the ledger has no reason to trust. */
+            public static final String STRANGER = "acct_stranger";
+
+            public Stripe(String charge, long created, long amount, long captured, long reinstated, String currency) {
+                this(charge, created, amount, captured, reinstated, currency, "");
+            }
+        }
 
         /** Never pushed: the ledger must find it in the processor's list. */
         record Listed() implements Channel {}

@@ -42,7 +42,8 @@ public final class Views {
     public record StatementRow(String transaction, long amount, Instant time) {}
 
     /** @param alreadyClosed only in the answer to closing it */
-    public record ListedException(String id, String kind, String subject, String detail, @Nullable String note,
+    public record ListedException(String id, String kind, String subject, String detail, Instant created,
+            @Nullable String note,
             boolean alreadyClosed) {
         public boolean isOpen() {
             return note == null;

@@ -110,6 +110,7 @@ public final class Clients implements AutoCloseable {
         repeat(200, readers::statement);
         repeat(200, readers::statementInTinyPages);
         repeat(1000, readers::payments);
+        repeat(1000, readers::rewind);
         repeat(3000, random -> readers.balances(random, 1));
         reading.add(CompletableFuture.runAsync(this::followFeed, THREADS));
     }

@@ -1,6 +1,7 @@
 package org.payledger.tools.chaos.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.payledger.tools.chaos.history.Views.JSON;
 
 import java.net.URLEncoder;
@@ -131,23 +132,27 @@ public final class Readers {
         boolean whole = random.nextInt(5) == 0;
         String account = whole || random.nextBoolean() ? people.small(random) : people.merchant(random);
         Instant from = whole ? null : recentSnapshot(random, 5);
-        return statement(account, from, from == null ? fullPage : random.nextInt(5, 100));
+        Instant to = endAfter(from, random);
+        return statement(account, from, to, from == null ? fullPage : random.nextInt(5, 100));
     }
 
     /** Reads a busy account's latest rows a few at a time, so that pages end wherever they can. */
     public CompletableFuture<Void> statementInTinyPages(RandomGenerator random) {
         Instant from = recentSnapshot(random, 5);
-        return from == null ? NOTHING : statement(people.smallMerchant(random), from, random.nextInt(1, 4));
+        return from == null ? NOTHING : statement(people.smallMerchant(random), from, null, random.nextInt(1, 4));
     }
 
-    private CompletableFuture<Void> statement(String account, @Nullable Instant from, int limit) {
+    private CompletableFuture<Void> statement(String account, @Nullable Instant from, @Nullable Instant to, int limit) {
         long start = recorder.now();
-        return pages("/v1/accounts/" + account + "/entries?limit=" + limit + (from == null ? "" : "&from=" + from))
+        return pages("/v1/accounts/" + account + "/entries?limit=" + limit + period(from, to))
                 .thenAccept(pages -> {
                     JsonNode last = pages.getLast();
                     if (!last.has("as_of")) return;
-                    recorder.listings().add(new Listing.Statement(new Window(start, recorder.now()), account, from,
-                            Instant.parse(last.get("as_of").asString()), last.get("opening_balance").asLong(),
+                    // A statement that ends in the past need not hold what was acknowledged since.
+                    recorder.listings().add(new Listing.Statement(
+                            to == null ? new Window(start, recorder.now()) : Window.ANY_TIME, account, from,
+                            to == null ? Instant.parse(last.get("as_of").asString()) : to,
+                            last.get("opening_balance").asLong(),
                             last.get("closing_balance").asLong(), rows(pages, StatementRow.class)));
                 });
     }
@@ -155,12 +160,27 @@ public final class Readers {
     public CompletableFuture<Void> payments(RandomGenerator random) {
         boolean merchant = random.nextBoolean();
         String account = merchant ? people.smallMerchant(random) : people.smallCustomer(random);
+        Instant from = random.nextInt(4) == 0 ? recentSnapshot(random, 5) : null;
+        Instant to = endAfter(from, random);
         long start = recorder.now();
         return pages(
-                "/v1/payments?limit=" + Math.min(200, fullPage) + (merchant ? "&merchant=" : "&customer=") + account)
+                "/v1/payments?limit=" + Math.min(200, fullPage) + (merchant ? "&merchant=" : "&customer=") + account
+                        + period(from, to))
                 .thenApply(pages -> rows(pages, JsonNode.class).stream().map(row -> row.get("id").asString()).toList())
                 .thenAccept(ids -> recorder.listings()
-                        .add(new Listing.Payments(new Window(start, recorder.now()), account, ids)));
+                        .add(new Listing.Payments(new Window(start, recorder.now()), account,
+                                requireNonNullElse(from, Instant.MIN), requireNonNullElse(to, Instant.MAX), ids)));
+    }
+
+    /** Reads a page of the feed from the time of a snapshot, as a reader does after a restore. */
+    public CompletableFuture<Void> rewind(RandomGenerator random) {
+        Instant from = recentSnapshot(random, 20);
+        long start = recorder.now();
+        return from == null
+                ? NOTHING
+                : page("/v1/feed/0?limit=5&from=" + from, null).thenAccept(page -> recorder.listings()
+                        .add(new Listing.Rewound(new Window(start, recorder.now()), 0, from,
+                                page.path("data").valueStream().map(row -> row.get("id").asString()).toList())));
     }
 
     CompletableFuture<List<ListedException>> exceptions(boolean closed) {
@@ -184,6 +204,15 @@ public final class Readers {
         return CompletableFuture.allOf(IntStream.range(0, partitions)
                 .mapToObj(partition -> new Follower(partition).catchUp(feed.get(partition)::add))
                 .toArray(CompletableFuture<?>[]::new)).thenApply(_ -> feed);
+    }
+
+    private @Nullable Instant endAfter(@Nullable Instant from, RandomGenerator random) {
+        Instant to = random.nextInt(4) == 0 ? recentSnapshot(random, 3) : null;
+        return to == null || (from != null && to.isBefore(from)) ? null : to;
+    }
+
+    private static String period(@Nullable Instant from, @Nullable Instant to) {
+        return (from == null ? "" : "&from=" + from) + (to == null ? "" : "&to=" + to);
     }
 
     private @Nullable Instant recentSnapshot(RandomGenerator random, int among) {

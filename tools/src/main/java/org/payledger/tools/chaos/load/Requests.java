@@ -140,6 +140,7 @@ record Requests(WebhookSigner signer, StripeWebhooks stripe) {
         ObjectNode body = JSON.createObjectNode().put("id", notify.event()).put("type", fact.type());
         if (notify.payment() != null) body.put("payment", notify.payment());
         if (notify.paymentKey() != null) body.put("payment_key", notify.paymentKey());
+        if (notify.channel() instanceof Operation.Channel.Dated(Instant time)) body.put("timestamp", time.toString());
         if (fact.refund() != null) body.put("refund", fact.refund()).put("amount", fact.amount());
         if (fact.dispute() != null) body.put("dispute", fact.dispute()).put("amount", fact.amount());
         return body;

@@ -1,7 +1,6 @@
 package org.payledger.tools.chaos.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.payledger.tools.chaos.history.Views.JSON;
 
 import java.security.GeneralSecurityException;
@@ -23,12 +22,15 @@ record StripeWebhooks(String secret) {
     Request of(Notify notify, Stripe charge) {
         Fact fact = notify.fact();
         String chargeId = charge.charge();
-        String outcome = fact.type().substring(fact.type().indexOf('.') + 1);
+        String outcome = fact.type().substring(fact.type().indexOf('.') + 1).replace("processing", "pending");
         ObjectNode event = JSON.createObjectNode().put("id", "evt_" + notify.event()).put("object", "event")
                 .put("livemode", true);
         ObjectNode object = event.putObject("data").putObject("object").put("currency",
                 charge.currency().toLowerCase(Locale.ROOT));
-        object.putObject("metadata").put("payledger_payment", requireNonNull(notify.payment()));
+        ObjectNode metadata = object.putObject("metadata");
+        if (notify.payment() == null) event.put("account", Stripe.STRANGER);
+        metadata.put("payledger_payment", notify.payment()).put("payledger_key", notify.paymentKey())
+                .put("payledger_refund", charge.label());
         if (fact.refund() != null) {
             event.put("type", "refund.updated");
             object.put("object", "refund").put("id", fact.refund()).put("charge", chargeId)

@@ -4,6 +4,7 @@ import static org.payledger.tools.chaos.load.Population.CONTENDED;
 import static org.payledger.tools.chaos.load.Population.PLAIN;
 import static org.payledger.tools.chaos.load.Population.newId;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -29,13 +30,14 @@ import org.payledger.tools.chaos.load.Races.Story;
 public record Tangles(Caller caller, Population people, Readers readers, RandomGenerator random) {
     private static final String FUNDING = "funding:" + CONTENDED;
     private static final long PRICE = 1000;
+    private static final long LONG_AGO = 1_700_000_000;
     private static final int POLL_MILLIS = 50;
 
     public List<Story> stories() {
         return List.of(new Story(8, this::severalCharges), new Story(3, this::closedExcess),
                 new Story(3, () -> readers.exceptions(false).thenAccept(this::closeOne)),
                 new Story(4, this::strayFacts), new Story(4, this::wrongIds), new Story(2, this::fundsOfAnExpiredHold),
-                new Story(4, this::refundTwice));
+                new Story(4, this::refundTwice), new Story(3, this::datedDispute), new Story(3, this::debtor));
     }
 
     void next() {
@@ -44,30 +46,41 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
 
     /** Charges are captured in steps, fail or are doubled, while refunds of equal amounts race their notices. */
     private void severalCharges() {
-        whenPaid(id -> {
+        Pay pay = payment(people.smallMerchant(random));
+        caller.whenApplied(pay, id -> {
             for (int age = random.nextInt(1, 4); age > 0; age--)
-                charge(id, "ch_" + age + id, 1_700_000_000 - age);
+                charge(id, "ch_" + age + id, LONG_AGO - age, age == 1);
             for (int left = random.nextInt(4); left > 0; left--)
                 soon(new Refund(newId(random), id, null, refundAmount()));
+            if (random.nextInt(4) != 0) return;
+            soon(new Notify(newId(random), null, pay.key(), random.nextBoolean() ? Fact.SUCCEEDED : Fact.FAILED,
+                    new Stripe("ch_stranger" + id, LONG_AGO - 9, PRICE, PRICE, 0, CONTENDED)));
         });
     }
 
-    private void charge(String payment, String charge, long created) {
-        int fate = random.nextInt(8);
+    private void charge(String payment, String charge, long created, boolean labels) {
+        int fate = random.nextInt(10);
         String currency = fate == 0 ? PLAIN : CONTENDED;
         BiConsumer<Fact, Stripe> report = (fact,
                 stripe) -> soon(new Notify(newId(random), payment, null, fact, stripe));
-        for (int left = fate == 0 ? 1 : random.nextInt(1, 4); left > 0; left--)
-            report.accept(Fact.SUCCEEDED, new Stripe(charge, created, PRICE, 250L * random.nextInt(1, 5), 0, currency));
         var bare = new Stripe(charge, created, PRICE, 0, 0, currency);
-        if (fate == 1 || fate == 2) report.accept(Fact.FAILED, bare);
-        if (fate <= 2) return;
+        boolean onlySubmitted = fate == 1 || fate == 2;
+        if (onlySubmitted || (fate > 0 && random.nextInt(4) == 0)) report.accept(Fact.PROCESSING, bare);
+        for (int left = onlySubmitted ? 0 : fate == 0 ? 1 : random.nextInt(1, 4); left > 0; left--)
+            report.accept(Fact.SUCCEEDED, new Stripe(charge, created, PRICE, 250L * random.nextInt(1, 5), 0, currency));
+        if (fate == 2 || fate == 3) report.accept(Fact.FAILED, bare);
+        if (fate <= 3) return;
+        if (labels && random.nextBoolean()) {
+            soon(new Refund(newId(random), payment, "asked", 33));
+            report.accept(Fact.ofRefund(random.nextInt(4) == 0 ? "failed" : "succeeded", "re_" + charge, 33),
+                    new Stripe(charge, created, PRICE, 0, 0, currency, "asked"));
+        }
         for (int number = random.nextInt(3); number > 0; number--) {
             long amount = refundAmount();
             report.accept(Fact.ofRefund("succeeded", "re_" + number + charge, amount), bare);
             if (random.nextInt(4) == 0) report.accept(Fact.ofRefund("failed", "re_" + number + charge, amount), bare);
         }
-        if (fate > 5) return;
+        if (fate > 7) return;
         report.accept(Fact.ofDispute("opened", "dp_" + charge, 400), bare);
         for (int left = random.nextInt(3); left > 0; left--) {
             report.accept(Fact.ofDispute("lost", "dp_" + charge, 400),
@@ -123,13 +136,36 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
                         : notice(transfer, Fact.SUCCEEDED)));
     }
 
-    /** Two keys ask for one refund, beside its notice. */
+    /** Two keys ask for one refund, beside its notice and others that have its amount or its id. */
     private void refundTwice() {
         whenPaid(id -> {
             soon(new Refund(newId(random), id, "own", 100));
             soon(new Refund(newId(random), id, "own", 100));
             if (random.nextBoolean()) soon(notice(id, Fact.ofRefund("succeeded", "own", 100)));
+            if (random.nextBoolean()) soon(notice(id, Fact.ofRefund("succeeded", "another", 100)));
+            if (random.nextBoolean()) soon(notice(id, Fact.ofDispute("opened", "own", 100)));
         });
+    }
+
+    /** Only the processor's times can tell a late win from a contradiction. */
+    private void datedDispute() {
+        whenPaid(id -> {
+            for (String outcome : List.of("lost", "won", random.nextBoolean() ? "lost" : "won")) {
+                soon(new Notify(newId(random), id, null, Fact.ofDispute(outcome, "dp", 100),
+                        new Operation.Channel.Dated(Instant.ofEpochSecond(LONG_AGO + random.nextInt(3)))));
+            }
+        });
+    }
+
+    /** A merchant is paid out and then loses the payment. Later payments, on any shards, must repay that unasked. */
+    private void debtor() {
+        String merchant = "debtor-" + newId(random);
+        caller.send(new OpenAccount(merchant, "merchant", CONTENDED, 0, 0), _ -> caller.whenApplied(payment(merchant),
+                id -> caller.send(new Transfer(newId(random), merchant, FUNDING, PRICE - 100, CONTENDED),
+                        _ -> caller.send(notice(id, Fact.FAILED), _ -> {
+                            for (int left = random.nextInt(1, 3); left > 0; left--)
+                                soon(payment(merchant));
+                        }))));
     }
 
     /** A customer whose money is all held tries to pay until that works, and looks at the hold before each try. */
@@ -153,8 +189,11 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
     }
 
     private void whenPaid(Consumer<String> then) {
-        caller.whenApplied(new Pay(newId(random), people.shopper(random), people.smallMerchant(random), PRICE,
-                random.nextLong(100), CONTENDED, null), then);
+        caller.whenApplied(payment(people.smallMerchant(random)), then);
+    }
+
+    private Pay payment(String merchant) {
+        return new Pay(newId(random), people.shopper(random), merchant, PRICE, random.nextLong(100), CONTENDED, null);
     }
 
     private void soon(Operation operation) {

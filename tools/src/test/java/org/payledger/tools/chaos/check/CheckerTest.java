@@ -24,6 +24,7 @@ import static org.payledger.tools.chaos.check.Story.replayed;
 import static org.payledger.tools.chaos.check.Story.shown;
 import static org.payledger.tools.chaos.check.Story.time;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -295,7 +296,7 @@ class CheckerTest {
         breaks(LISTS, statement(List.of()));
         breaks(LISTS, statement(List.of(row, row)));
         var story = new Story();
-        breaks(LISTS, story.list(new Listing.Payments(story.next(), "shop", List.of())));
+        breaks(LISTS, story.list(new Listing.Payments(story.next(), "shop", Instant.MIN, Instant.MAX, List.of())));
         breaks(LISTS,
                 new Story().list(new Listing.FollowedFeed(0, List.of(story.feed.getFirst().getLast().hashCode()))));
     }

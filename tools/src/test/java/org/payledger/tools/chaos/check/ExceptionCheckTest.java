@@ -106,10 +106,10 @@ final class ExceptionCheckTest {
     }
 
     private static ListedException open(String kind, String subject, String detail) {
-        return new ListedException("exc " + detail, kind, subject, detail, null, false);
+        return new ListedException("exc " + detail, kind, subject, detail, Story.time(2 * DAY), null, false);
     }
 
     private static ListedException closed(ListedException open, String note) {
-        return new ListedException(open.id(), open.kind(), open.subject(), open.detail(), note, false);
+        return new ListedException(open.id(), open.kind(), open.subject(), open.detail(), open.created(), note, false);
     }
 }
