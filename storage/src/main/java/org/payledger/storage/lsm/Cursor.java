@@ -2,7 +2,7 @@ package org.payledger.storage.lsm;
 
 import org.jspecify.annotations.Nullable;
 
-/** Rows in key order, tombstones included. */
+/** Rows, tombstones included, in key order unless its maker says otherwise. */
 interface Cursor {
     /** The next row, which is valid until the next call; null at the end. */
     @Nullable

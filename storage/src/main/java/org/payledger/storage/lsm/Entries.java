@@ -191,8 +191,23 @@ final class Entries {
         }
     }
 
+    /** The rows at a mark, whose last entry is given, in the order in which they lie and not in that of their keys. */
+    Cursor inPlace(int lastAddress, long mark, boolean withKeys) {
+        Row row = new Row();
+        int[] at = {NONE};
+        return () -> {
+            for (int next; (next = rowAfter(at[0], lastAddress)) != NONE;) {
+                at[0] = next;
+                if (!readValue(next, mark, row)) continue;
+                if (withKeys) readKey(next, row);
+                return row;
+            }
+            return null;
+        };
+    }
+
     /** The address of the first row after an address, or {@link #NONE}, among the entries up to a last one. */
-    int rowAfter(int previous, int lastAddress) {
+    private int rowAfter(int previous, int lastAddress) {
         for (int address = previous; address < lastAddress;) {
             address = address == NONE ? FIRST_ADDRESS : after(address);
             if (Memory.getLong(place(address)) == 0) address = (address | OFFSET_MASK) + 1;

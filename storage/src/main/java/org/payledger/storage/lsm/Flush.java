@@ -36,7 +36,7 @@ final class Flush implements Job {
     public long step() throws IOException {
         if (draft == null) {
             oldest = kind == Kind.WHOLE || tree.peek().runs.length == 0;
-            draft = new RunDraft(tree.directory, tree.shape, rows.count(), false, segment());
+            draft = new RunDraft(tree, rows.count(), false, segment());
         }
         if (draft.copy(cursor, tree.shape.rowsPerStep(), oldest)) return 0;
         Run run = draft.finish(newestMicros);

@@ -67,6 +67,7 @@ final class Forest {
                 Memtable whole = Residents.load(tree, storage, () -> newMemtable(true, Residents.rowsOf(tree)));
                 trees[i] = tree;
                 active[i] = whole != null ? whole : newMemtable(false, 0);
+                tree.resident = active[i].resident;
                 written[i] = new Probe(tree.placing);
                 readers[i] = TreeReader.following(active[i], tree, blocks::find, space);
                 undone.add(readers[i]::close);
@@ -222,6 +223,7 @@ final class Forest {
         boolean cached = !full.resident && bytes <= storage.maxCacheBytes(trees[tree].shape);
         trees[tree].freeze(changes);
         active[tree] = next;
+        trees[tree].resident = next.resident;
         reader.replace(tree, reader.trees[tree].followingOn(changes, next));
         upkeep.ordered.add(new Flush(trees[tree], changes, UndoLog.LATEST,
                 cached ? Flush.Kind.CACHED : Flush.Kind.PLAIN, nowMicros, () -> backlog.flushed(bytes)));
@@ -287,8 +289,11 @@ final class Forest {
     /** Flushes everything written so far, and then hands over its manifest in the background. */
     CompletableFuture<Void> capture(long logIndex, Capture.ManifestUser user) {
         reader.requireOpen();
-        for (int tree = 0; tree < trees.length; tree++) {
-            if (active[tree].changed().size() > 0) freeze(tree);
+        // Resident tables go first, since what changes in them until their flush must be undone for it.
+        for (boolean resident : new boolean[]{true, false}) {
+            for (int tree = 0; tree < trees.length; tree++) {
+                if (active[tree].resident == resident && active[tree].changed().size() > 0) freeze(tree);
+            }
         }
         Capture capture = new Capture(List.of(trees), workers, user,
                 new Manifest(logIndex, reader.lastPosition, reader.journalTail.records(), List.of()));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Memtable extends Counted {
     /** Rows that are written once more would otherwise move, since their varints grow. */
-    private static final int RESIDENT_ROOM_BYTES = 8;
+    private static final int RESIDENT_ROOM_BYTES = 4;
     private static final int MAX_LISTED_KEYS = 1 << 20;
 
     final Entries entries;
@@ -84,7 +84,9 @@ final class Memtable extends Counted {
     void put(Probe key, byte[] value, int valueOffset, int valueLength) {
         int address = locate(key);
         if (address == Entries.NONE) {
-            changed.add(key.prefix, add(undo.position(), key, value, valueOffset, valueLength));
+            int added = add(undo.position(), key, value, valueOffset, valueLength);
+            index.set(key.tag, Entries.NONE, added);
+            changed.add(key.prefix, added);
             return;
         }
         long stamp = entries.stamp(address);
@@ -94,14 +96,28 @@ final class Memtable extends Counted {
         if (moved != address) index.set(key.tag, address, moved);
     }
 
-    /** Adds a row that the runs hold too, under a key that is new here, before any reader sees the memtable. */
-    void load(Probe key, Row row) {
-        add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength);
+    /**
+     * Adds some rows that the runs hold too, under keys that are new here, before any reader sees the memtable.
+     *
+     * @return whether any may be left
+     */
+    boolean load(Cursor rows, Probe key, Prefetch window) {
+        int count = 0;
+        for (Row row; count < Prefetch.ROWS && (row = rows.next()) != null;) {
+            if (row.deleted()) continue;
+            key.set(row.key, row.keyOffset, row.keyLength);
+            window.addresses[count] = add(UndoLog.LOADED, key, row.value, row.valueOffset, row.valueLength);
+            window.places[count] = index.firstSlot(key.tag);
+            window.tags[count++] = key.tag;
+        }
+        Memory.prefetch(window.places, count);
+        for (int i = 0; i < count; i++)
+            index.set(window.tags[i], Entries.NONE, window.addresses[i]);
+        return count == Prefetch.ROWS;
     }
 
     private int add(long stamp, Probe key, byte[] value, int valueOffset, int valueLength) {
         int address = entries.add(stamp, key, value, valueOffset, valueLength);
-        index.set(key.tag, Entries.NONE, address);
         if (key.prefix < lowestPrefix) lowestPrefix = key.prefix;
         if (key.prefix > highestPrefix) highestPrefix = key.prefix;
         keys++;

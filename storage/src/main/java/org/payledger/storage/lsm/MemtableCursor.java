@@ -76,7 +76,7 @@ final class MemtableCursor implements Cursor {
     private int @Nullable [] select() {
         long low = KeyList.digitOf(Bytes.prefix(from, 0, from.length));
         long high = Long.MAX_VALUE;
-        for (int i = 0; i < count; i += wantedKeys) {
+        for (int i = wantedKeys - 1; i < count; i += wantedKeys) {
             if (keys.item(i) >= low) high = Math.min(high, keys.item(i) | Integer.MAX_VALUE);
         }
         long[] chosen = new long[wantedKeys];

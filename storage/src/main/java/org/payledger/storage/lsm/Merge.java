@@ -53,7 +53,7 @@ final class Merge implements Job {
     public long step() throws IOException {
         boolean journal = tree.shape.use() == Shape.Use.LOG;
         if (draft == null) {
-            draft = new RunDraft(tree.directory, tree.shape, rows, whole,
+            draft = new RunDraft(tree, rows, whole,
                     journal && whole ? Segment.of(inputs.stream().map(run -> run.info).toList()) : null);
         }
         // Each replica's checkpoints cut the pieces' blocks differently, so a small segment is compressed afresh.

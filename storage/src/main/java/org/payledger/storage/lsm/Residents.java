@@ -32,9 +32,7 @@ final class Residents {
         boolean loaded = false;
         try {
             Cursor rows = Run.merged(List.of(tree.peek().runs));
-            for (Row row = rows.next(); row != null; row = rows.next()) {
-                if (row.deleted()) continue;
-                table.load(key.set(row.key, row.keyOffset, row.keyLength), row);
+            for (Prefetch window = new Prefetch(); table.load(rows, key, window);) {
                 if (table.keys() % ROWS_PER_CHECK != 0) continue;
                 // Other stores may be loading too.
                 storage.addResidentBytes(table.bytes() - counted);
@@ -49,8 +47,9 @@ final class Residents {
         }
     }
 
+    /** Every row may move once, as those of earlier releases do, without making it so. */
     static boolean isMostlyGarbage(Memtable table) {
-        return table.entries.garbageBytes() > Math.max(MIN_GARBAGE_BYTES, table.entries.bytes() / 2);
+        return table.entries.garbageBytes() > Math.max(MIN_GARBAGE_BYTES, table.entries.bytes() / 3 * 2);
     }
 
     /** A copy of a table without its garbage, or null if making one would take too long. */
@@ -58,13 +57,10 @@ final class Residents {
         Entries entries = table.entries;
         if (entries.bytes() - entries.garbageBytes() > MAX_COPIED_BYTES) return null;
         Memtable copy = empty.get();
-        Row row = new Row();
-        int last = entries.lastAddress();
-        for (int at = entries.rowAfter(Entries.NONE, last); at != Entries.NONE; at = entries.rowAfter(at, last)) {
-            if (!entries.readValue(at, UndoLog.LATEST, row) || row.deleted()) continue;
-            entries.readKey(at, row);
-            copy.load(key.set(row.key, 0, row.keyLength), row);
-        }
+        Cursor rows = entries.inPlace(entries.lastAddress(), UndoLog.LATEST, true);
+        Prefetch window = new Prefetch();
+        for (boolean more = true; more;)
+            more = copy.load(rows, key, window);
         return copy;
     }
 }

@@ -17,11 +17,12 @@ final class RunDraft implements AutoCloseable {
     private final Path file;
     private boolean kept;
 
-    RunDraft(StoreDirectory directory, Shape shape, long maxRows, boolean wholeBucket, @Nullable Segment segment)
+    RunDraft(Tree tree, long maxRows, boolean wholeBucket, @Nullable Segment segment)
             throws IOException {
-        this.directory = directory;
+        directory = tree.directory;
+        Shape shape = tree.shape;
         file = directory.newRunFile(shape.name());
-        writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket), file, maxRows, segment);
+        writer = new RunWriter(shape, shape.layout(maxRows, wholeBucket, tree.resident), file, maxRows, segment);
     }
 
     /**

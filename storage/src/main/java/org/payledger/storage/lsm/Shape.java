@@ -60,8 +60,9 @@ record Shape(String name, Use use, boolean expires) {
      * Young runs are made to be quick, and old ones to take little memory.
      *
      * @param wholeBucket whether the run will be all of a finished time bucket
+     * @param resident whether the table is, so that only scans and the next start will read the run
      */
-    RunLayout layout(long rows, boolean wholeBucket) {
+    RunLayout layout(long rows, boolean wholeBucket, boolean resident) {
         return switch (use) {
             case RANDOM -> {
                 if (wholeBucket && rows >= LARGE_BUCKET_ROWS)
@@ -75,7 +76,8 @@ record Shape(String name, Use use, boolean expires) {
                 rows <= FILTERED_RECENT_ROWS ? RunLayout.bloom(2 << 10, false, 10) : RunLayout.bloom(8 << 10, false, 0);
             case RANGES -> RunLayout.bloom(8 << 10, false, 0);
             // Millions of accounts compete for the page cache, and a miss there costs a hundred times the decompression.
-            case REWRITTEN -> RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
+            case REWRITTEN ->
+                resident ? RunLayout.bloom(4 << 10, false, 12) : RunLayout.bloom(1 << 10, rows > UNCOMPRESSED_ROWS, 12);
             case LOG -> RunLayout.bloom(24 << 10, true, 0);
         };
     }

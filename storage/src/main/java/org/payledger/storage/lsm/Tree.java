@@ -16,6 +16,8 @@ final class Tree {
     final Shape shape;
     final Probe.Placing placing;
     final StoreDirectory directory;
+    /** Whether its active memtable is. */
+    volatile boolean resident;
 
     private final Executor cleaner;
     private final Upkeep upkeep;

@@ -159,15 +159,9 @@ final class TreeReader {
 
     /** Visits every value that is not a tombstone, in any order. */
     void forEachValue(Consumer<Row> visitor) {
-        if (active.resident) {
-            Entries entries = active.entries;
-            int last = pin == null ? entries.lastAddress() : pin.lastAddress;
-            for (int at = entries.rowAfter(Entries.NONE, last); at != Entries.NONE; at = entries.rowAfter(at, last)) {
-                if (entries.readValue(at, mark, row) && !row.deleted()) visitor.accept(row);
-            }
-            return;
-        }
-        Cursor rows = cursor(Bytes.NONE);
+        Cursor rows = active.resident
+                ? active.entries.inPlace(pin == null ? active.entries.lastAddress() : pin.lastAddress, mark, false)
+                : cursor(Bytes.NONE);
         for (Row next = rows.next(); next != null; next = rows.next()) {
             if (!next.deleted()) visitor.accept(next);
         }
