@@ -75,7 +75,12 @@ abstract class Errand {
     }
 
     final void resent() {
-        whenResent.run();
+        try {
+            whenResent.run();
+        } catch (RuntimeException e) {
+            // It is the caller's code, and this thread has other calls to end.
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+        }
     }
 
     /** See {@link Call#applied}. */

@@ -179,6 +179,7 @@ final class Stream {
     }
 
     private void fail(List<Attempt> failed, Reply why) {
+        failed.forEach(attempt -> attempt.errand().call.watchDeadline());
         if (!failed.isEmpty()) transport.execute(() -> failed.forEach(attempt -> attempt.settle(why)));
     }
 
@@ -255,9 +256,13 @@ final class Stream {
             }
             reading = !isClosed() && load() >= BUSY_LOAD;
             var away = new Absence();
-            if (reading) absence.set(away);
-            else if (!isClosed()) transport.execute(this::readAnswers);
-            endings.forEach(Runnable::run);
+            try {
+                if (reading) absence.set(away);
+                else if (!isClosed()) transport.execute(this::readAnswers);
+            } finally {
+                // Even if no thread could be made, since nothing else would end these calls.
+                endings.forEach(Runnable::run);
+            }
             reading = reading && absence.compareAndSet(away, null);
             if (reading && !more) LockSupport.parkNanos(away.sinceNanos + gapNanos / 2 - System.nanoTime());
         }

@@ -13,6 +13,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.payledger.client.model.NewAccount;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -194,6 +197,18 @@ class StreamsTest {
         transferAll("k", 300);
         released.complete(true);
         assertThat(stalled).noneMatch(CompletableFuture::isDone).allMatch(call -> call.cancel(false));
+    }
+
+    @Test
+    void aListenerThatThrowsLosesNoAnswer() {
+        openStreams();
+        Set<String> asked = ConcurrentHashMap.newKeySet();
+        nodes.forEach(node -> node.script = line -> asked.add(line.at("/body/id").asString()) ? failed(429, "overloaded") : applied("id"));
+        var outcomes = IntStream.range(0, 20).mapToObj(i -> client.createAccountForId(NewAccount.merchant("m" + i, "USD"), () -> {
+            throw new IllegalStateException("a caller's own bug");
+        })).toList();
+        assertThat(CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))).succeedsWithin(Duration.ofSeconds(10));
+        assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Outcome.Applied);
     }
 
     @Test
