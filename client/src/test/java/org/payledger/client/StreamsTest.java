@@ -12,15 +12,15 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.payledger.client.model.NewAccount;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.payledger.client.model.NewAccount;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Problem;
@@ -203,11 +203,15 @@ class StreamsTest {
     void aListenerThatThrowsLosesNoAnswer() {
         openStreams();
         Set<String> asked = ConcurrentHashMap.newKeySet();
-        nodes.forEach(node -> node.script = line -> asked.add(line.at("/body/id").asString()) ? failed(429, "overloaded") : applied("id"));
-        var outcomes = IntStream.range(0, 20).mapToObj(i -> client.createAccountForId(NewAccount.merchant("m" + i, "USD"), () -> {
-            throw new IllegalStateException("a caller's own bug");
-        })).toList();
-        assertThat(CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))).succeedsWithin(Duration.ofSeconds(10));
+        nodes.forEach(node -> node.script = line -> asked.add(line.at("/body/id").asString())
+                ? failed(429, "overloaded")
+                : applied("id"));
+        var outcomes = IntStream.range(0, 20)
+                .mapToObj(i -> client.createAccountForId(NewAccount.merchant("m" + i, "USD"), () -> {
+                    throw new IllegalStateException("a caller's own bug");
+                })).toList();
+        assertThat(CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new)))
+                .succeedsWithin(Duration.ofSeconds(10));
         assertThat(outcomes).allMatch(outcome -> outcome.join() instanceof Outcome.Applied);
     }
 
