@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.payledger.net.PacketBudget.Work;
 import org.payledger.runtime.Loops;
 
 /** Starts a node's loops and their workers, and stops them. */
@@ -30,10 +30,8 @@ public final class NettyLoops implements AutoCloseable {
     NettyLoops(int count, Duration perWrite, WorkerPools pools) {
         this.pools = pools;
         int apart = Loops.onlyForCallers(count);
-        forReplicas = newGroup(count - apart, () -> new PacketBudget(perWrite, true, System.nanoTime()));
-        forCallers = apart == 0
-                ? forReplicas
-                : newGroup(apart, () -> new PacketBudget(perWrite, false, System.nanoTime()));
+        forReplicas = newGroup(count - apart, perWrite, apart == 0 ? Work.EVERYTHING : Work.REPLICAS);
+        forCallers = apart == 0 ? forReplicas : newGroup(apart, perWrite, Work.CALLERS);
         all.forEach(NettyLoop::start);
     }
 
@@ -57,11 +55,11 @@ public final class NettyLoops implements AutoCloseable {
         pools.close();
     }
 
-    private EventLoopGroup newGroup(int count, Supplier<PacketBudget> budgets) {
+    private EventLoopGroup newGroup(int count, Duration perWrite, Work work) {
         return new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {
-                all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools, budgets.get()));
+                all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools, new PacketBudget(perWrite, work, System.nanoTime())));
                 return all.getLast().eventLoop();
             }
         };

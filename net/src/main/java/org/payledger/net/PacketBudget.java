@@ -10,22 +10,36 @@ import java.time.Duration;
 final class PacketBudget {
     /** How many writes a loop may save up, so that one request after a quiet spell is not held at any of its steps. */
     private static final int SAVED_WRITES = 16;
-    /** A packet that stays on the machine costs about this many times less. */
-    private static final int LOOPBACK_DISCOUNT = 6;
+    /** How many writes over loopback a use of the disk is worth. */
+    private static final int LOOPBACK_WRITES_FOR_DISK = 3;
     /** What a turn pays for all that it writes to other machines. */
     private static final int WRITES_FOR_TURN = 3;
     /** However many peers a turn wrote to, the next is not put off for longer. */
     private static final long LONGEST_REST_NANOS = Duration.ofMillis(15).toNanos();
+
+    /** What a loop runs, and so how many times less it pays for a packet that stays on the machine. */
+    enum Work {
+        EVERYTHING(6),
+        /** Its turns must be short, since a payment waits for a dozen of them. */
+        REPLICAS(18),
+        /** Longer turns make larger frames, which spares the replicas' loops too. */
+        CALLERS(3);
+
+        private final int loopbackDiscount;
+
+        Work(int loopbackDiscount) {
+            this.loopbackDiscount = loopbackDiscount;
+        }
+    }
 
     private final long writeNanos;
     private final long loopbackNanos;
     private long paidUntilNanos;
     private boolean turnIsPaid;
 
-    /** @param replicates whether the loop runs replicas. One that only serves callers gains more from longer turns */
-    PacketBudget(Duration perWrite, boolean replicates, long nowNanos) {
+    PacketBudget(Duration perWrite, Work work, long nowNanos) {
         writeNanos = perWrite.toNanos();
-        loopbackNanos = replicates ? writeNanos / LOOPBACK_DISCOUNT : writeNanos;
+        loopbackNanos = writeNanos / work.loopbackDiscount;
         paidUntilNanos = nowNanos;
     }
 
@@ -43,7 +57,7 @@ final class PacketBudget {
     }
 
     void spendOnDisk(long nowNanos) {
-        spend(writeNanos / 2, nowNanos);
+        spend(LOOPBACK_WRITES_FOR_DISK * loopbackNanos, nowNanos);
     }
 
     /** Zero or less if the next turn may start now. */
