@@ -59,7 +59,8 @@ public final class NettyLoops implements AutoCloseable {
         return new MultiThreadIoEventLoopGroup(count, NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor unused, IoHandlerFactory sockets, Object... arguments) {
-                all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools, new PacketBudget(perWrite, work, System.nanoTime())));
+                all.add(new NettyLoop("loop-" + all.size(), this, sockets, pools,
+                        new PacketBudget(perWrite, work, System.nanoTime())));
                 return all.getLast().eventLoop();
             }
         };
