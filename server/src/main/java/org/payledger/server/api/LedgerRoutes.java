@@ -42,7 +42,7 @@ final class LedgerRoutes {
         int partitions = query.integer("partitions", 1, SlotMap.SLOTS, 1);
         return request.gateway()
                 .balances(Times.parse(query, "as_of"), query.integer("partition", 0, partitions - 1, 0),
-                        partitions, paging.cursor(), paging.limitFor(request))
+                        partitions, paging.cursor(), request.pageRows(paging.limit()))
                 .thenApply(page -> Paging.response(page, (json, row) -> {
                     json.startObject().field("id", row.id());
                     json.field("currency", row.currency());
@@ -56,7 +56,7 @@ final class LedgerRoutes {
         Paging paging = Paging.of(query);
         Ids ids = request.gateway().ids();
         int partition = Query.integer("partition", request.parameter(), 0, request.gateway().shards() - 1);
-        return request.gateway().feed(partition, Times.parse(query, "from"), paging.cursor(), paging.limitFor(request))
+        return request.gateway().feed(partition, Times.parse(query, "from"), paging.cursor(), request.pageRows(paging.limit()))
                 .thenApply(page -> Paging.response(page, (json, row) -> Documents.transaction(json, ids, row)));
     }
 }

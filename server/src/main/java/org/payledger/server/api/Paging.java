@@ -5,22 +5,15 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Page;
 import org.payledger.server.http.JsonWriter;
 import org.payledger.server.http.Query;
-import org.payledger.server.http.Request;
 import org.payledger.server.http.Response;
 
 /** What every list shares: {@code cursor} and {@code limit} going in, {@code data} and {@code next_cursor} out. */
 record Paging(@Nullable String cursor, int limit) {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
-    private static final int PACED_LIMIT = 200;
 
     static Paging of(Query query) {
         return new Paging(query.get("cursor"), query.integer("limit", 1, MAX_LIMIT, DEFAULT_LIMIT));
-    }
-
-    /** For a reader of the whole ledger. A long page would hold up the payments on its loop for milliseconds. */
-    int limitFor(Request request) {
-        return request.isPaced() ? Math.min(limit, PACED_LIMIT) : limit;
     }
 
     static <T> Response response(Page<T> page, BiConsumer<JsonWriter, T> row) {

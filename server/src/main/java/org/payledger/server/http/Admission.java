@@ -1,6 +1,7 @@
 package org.payledger.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -82,7 +83,7 @@ final class Admission {
     /** A clock that stands still while the lane finishes nothing, since a line that grows then is no flood. */
     private long servingNanos;
     private long refusingNanos;
-    private boolean paced;
+    private long pacedBytesPerSecond;
     private long restedNanos;
 
     /** @param stopwatch times the slices of a turn */
@@ -123,17 +124,18 @@ final class Admission {
         return finishedLately > BUSY_BYTES;
     }
 
-    /** While it is paced, a lane rests after each answer for as long as {@link Lane#restNanos} says. */
-    void pace(boolean paced) {
-        this.paced = paced;
+    /** From now on the lane rests after each answer, so as to give at most so many bytes a second. 0 is no limit. */
+    void pace(long bytesPerSecond) {
+        pacedBytesPerSecond = bytesPerSecond;
     }
 
-    boolean isPaced() {
-        return paced;
+    /** The cost that it has lately finished in a second. */
+    long rate() {
+        return (long) (finishedLately * SECONDS.toNanos(1) / HORIZON_NANOS);
     }
 
     boolean hasRoom() {
-        return (!paced || nowNanos >= restedNanos) && underWay < Math.max(room(), matchedRoom);
+        return (pacedBytesPerSecond == 0 || nowNanos >= restedNanos) && underWay < Math.max(room(), matchedRoom);
     }
 
     /** Gives it at least the room that another has now. */
@@ -158,7 +160,9 @@ final class Admission {
     /** @param served false if the answer was "try again", which says nothing about how much the lane can do */
     void finished(int cost, int answerBytes, boolean served) {
         underWay -= cost;
-        if (paced) restedNanos = Math.max(restedNanos, nowNanos) + lane.restNanos(answerBytes);
+        if (pacedBytesPerSecond > 0) {
+            restedNanos = Math.max(restedNanos, nowNanos) + SECONDS.toNanos(answerBytes) / pacedBytesPerSecond;
+        }
         if (!served) return;
         finishedLately += cost;
         servedNanos = nowNanos;

@@ -120,8 +120,9 @@ final class Exchange implements Request, Admission.Waiter, BiConsumer<Response, 
     }
 
     @Override
-    public boolean isPaced() {
-        return connection.loop.admission(lane).isPaced();
+    public int pageRows(int asked) {
+        Admission writes = connection.loop.admission(Lane.WRITES);
+        return writes.isBusy() ? Math.min(asked, lane.pageRows(writes.rate())) : asked;
     }
 
     @Override

@@ -147,11 +147,12 @@ final class Loop {
             boolean forAll = ++turns % TURNS_PER_CHANCE == 0;
             proceed(readyKnown, KNOWN_SLICE_NANOS);
             proceed(readyStrangers, STRANGERS_SLICE_NANOS);
+            Admission writes = admission(Lane.WRITES);
             // Reads keep in step with the payments that they accompany, and cannot widen their own room.
-            admission(Lane.READS).match(admission(Lane.WRITES));
+            admission(Lane.READS).match(writes);
             boolean behind = false;
             for (Lane lane : LANES) {
-                admission(lane).pace(lane.hasPages() && admission(Lane.WRITES).isBusy());
+                admission(lane).pace(writes.isBusy() ? lane.pace(writes.rate()) : 0);
                 boolean yields = !readyKnown.isEmpty() || (behind && lane.yields());
                 if (forAll || !yields) behind |= admission(lane).startSome();
                 admission(lane).refuseSome();

@@ -42,8 +42,8 @@ public sealed interface Request permits Exchange {
     /** Whether the caller still waits for the answer. To be asked on the event loop. */
     boolean wanted();
 
-    /** Whether it asks for a page beside payments, so that a short one is better. */
-    boolean isPaced();
+    /** How many rows to give a reader of the whole ledger. A long page would hold up its loop's payments for milliseconds. */
+    int pageRows(int asked);
 
     /** When the request's head arrived, by {@link System#nanoTime}. */
     long startNanos();

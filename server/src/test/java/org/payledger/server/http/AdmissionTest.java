@@ -161,12 +161,12 @@ class AdmissionTest {
     @Test
     void aPacedLaneAnswersAtItsRateAndCatchesUpAfterwards() {
         admission = new Admission(Lane.SCANS, 4 * COST, ROOM, () -> 0);
-        admission.pace(true);
+        admission.pace(1_500_000);
         offer("a", 60);
         run(1000, 2, () -> {});
         assertThat(finished.size() * ANSWER_BYTES).isBetween(1_300_000, 1_600_000);
         int rest = 60 - finished.size();
-        admission.pace(false);
+        admission.pace(0);
         run(20, 2, () -> {});
         assertThat(finished).hasSize(rest);
     }
