@@ -68,10 +68,13 @@ public final class Ids {
         int at = prefix.length();
         boolean keyed = text.length() == at + KEYED_DIGITS;
         if ((!keyed && text.length() != at + DIGITS) || !text.startsWith(prefix)) return null;
+        // A branch for each digit would be guessed wrong a third of the time.
+        int faults = 0;
         for (int i = at; i < text.length(); i++) {
-            char digit = text.charAt(i);
-            if ((digit < '0' || digit > '9') && (digit < 'a' || digit > 'f')) return null;
+            int digit = text.charAt(i);
+            faults |= ((digit - '0') | ('9' - digit)) & ((digit - 'a') | ('f' - digit));
         }
+        if (faults < 0) return null;
         long place = HexFormat.fromHexDigitsToLong(text, at, at + DIGITS / 2);
         long tail = HexFormat.fromHexDigitsToLong(text, at + DIGITS / 2, at + DIGITS);
         int stamp = (int) (tail >>> 32);

@@ -56,7 +56,8 @@ final class LedgerRoutes {
         Paging paging = Paging.of(query);
         Ids ids = request.gateway().ids();
         int partition = Query.integer("partition", request.parameter(), 0, request.gateway().shards() - 1);
-        return request.gateway().feed(partition, Times.parse(query, "from"), paging.cursor(), request.pageRows(paging.limit()))
+        return request.gateway()
+                .feed(partition, Times.parse(query, "from"), paging.cursor(), request.pageRows(paging.limit()))
                 .thenApply(page -> Paging.response(page, (json, row) -> Documents.transaction(json, ids, row)));
     }
 }

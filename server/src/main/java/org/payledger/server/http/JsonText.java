@@ -33,8 +33,6 @@ final class JsonText {
     private static final int MOST_DIGITS = 18;
     private static final int USUAL_TOKEN_BYTES = 7;
     private static final int END = -1;
-    private static final String ESCAPES = "\"\\/bfnrt";
-    private static final String ESCAPED = "\"\\/\b\f\n\r\t";
     private static final int UNICODE_ESCAPE_BYTES = 6;
 
     private final byte[] bytes;
@@ -110,7 +108,7 @@ final class JsonText {
             if (bytes[at] != '\\') {
                 text[size++] = bytes[at++];
             } else if (bytes[at + 1] != 'u') {
-                text[size++] = (byte) ESCAPED.charAt(ESCAPES.indexOf(bytes[at + 1]));
+                text[size++] = (byte) unescape(bytes[at + 1]);
                 at += 2;
             } else {
                 int point = escapedPoint(at);
@@ -122,6 +120,19 @@ final class JsonText {
             }
         }
         return size == text.length ? text : Arrays.copyOf(text, size);
+    }
+
+    /** What a backslash and this character stand for, or -1 if that is not one character. */
+    private static int unescape(int escape) {
+        return switch (escape) {
+            case '"', '\\', '/' -> escape;
+            case 'b' -> '\b';
+            case 'f' -> '\f';
+            case 'n' -> '\n';
+            case 'r' -> '\r';
+            case 't' -> '\t';
+            default -> -1;
+        };
     }
 
     private int escapedPoint(int at) {
@@ -193,7 +204,7 @@ final class JsonText {
         for (int next; (next = peek(at)) != '"'; at++) {
             if (next < ' ') throw malformed(at);
             ascii &= next < 0x80;
-            if (next == '\\' && ESCAPES.indexOf(peek(++at)) < 0) hex(expect(at, 'u'));
+            if (next == '\\' && unescape(peek(++at)) < 0) hex(expect(at, 'u'));
         }
         if (!ascii && !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), from, at - from, UTF_8)) throw malformed(from);
         add(Kind.ENCODED, from, at - from);

@@ -4,6 +4,10 @@
  * <p>A connection belongs to one event loop. Handlers are called on that loop and must not block it; their futures may
  * complete on any thread. Pipelined requests run concurrently and are answered in order.
  *
+ * <p>A request is read where it lies: {@code RequestReader} cuts a {@code Socket}'s bytes into heads and bodies, and
+ * {@code JsonText} marks where a body's values are. Its answer goes from {@code AnswerWriter} into the connection's next
+ * write, of which each turn has one.
+ *
  * <p>Three bounds keep callers from stopping a node. {@code Admission} bounds the work under way, {@code Occupancy} the
  * connections and their memory, and {@code Loop} the time for which they hold an event loop.
  */
