@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,8 @@ final class Nodes {
     private final long silenceNanos;
     private boolean warm;
     private int next;
+    /** The node that last said yes, or -1. */
+    private int latest = -1;
 
     Nodes(List<URI> urls, Duration silence, Surroundings surroundings) {
         this.surroundings = surroundings;
@@ -65,6 +69,28 @@ final class Nodes {
     /** Begins an attempt, which {@link #end} must end. Equal nodes take turns, as all do once all have failed. */
     synchronized URI begin(Set<URI> avoided) {
         return begin(best(avoided));
+    }
+
+    /** Begins an attempt on the node that has just answered, if one has. */
+    synchronized URI beginAtLatest(Set<URI> avoided) {
+        return begin(hasJustAnswered(avoided) ? latest : best(avoided));
+    }
+
+    /** Begins an attempt on each of this many different nodes. */
+    synchronized Set<URI> beginAtSeveral(int count, Set<URI> avoided) {
+        Set<URI> passed = new HashSet<>(avoided);
+        Set<URI> chosen = new LinkedHashSet<>();
+        for (int i = 0; i < count; i++) {
+            URI url = begin(passed);
+            passed.add(url);
+            chosen.add(url);
+        }
+        return chosen;
+    }
+
+    synchronized boolean hasJustAnswered(Set<URI> avoided) {
+        return latest >= 0 && load(latest, avoided) < UNWELL
+                && surroundings.nanoTime() - state(urls.get(latest)).quietSinceNanos < PROBE_INTERVAL_NANOS;
     }
 
     /** Begins an attempt on another node, if this one is silent and another seems well. */
@@ -133,6 +159,7 @@ final class Nodes {
         state.failed = !reply.succeeded() && (!reply.rejected() || reply.status() == 401);
         if (!retryAfter.isZero()) state.restUntilNanos = surroundings.nanoTime() + retryAfter.toNanos();
         if (reply.answered()) state.quietSinceNanos = surroundings.nanoTime();
+        if (reply.succeeded()) latest = urls.indexOf(reply.node());
         warm |= reply.answered();
         state.probeAfterNanos = surroundings.nanoTime() + PROBE_INTERVAL_NANOS;
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -26,6 +27,7 @@ final class Transport {
     private static final Pattern LAST_SLASHES = Pattern.compile("/+$");
     private static final Pattern SECONDS = Pattern.compile("[0-9]{1,4}");
 
+    private static final int MOST_SCOUTS = 8;
     private static final Duration LEAST_SILENCE = Duration.ofMillis(250);
     private static final Duration SILENCE_POLL = Duration.ofMillis(50);
 
@@ -96,12 +98,29 @@ final class Transport {
     CompletableFuture<Reply> attempt(Request request, int failedAttempts, Set<URI> avoided) {
         String path = URI.create(request.path()).toString();
         Function<URI, CompletableFuture<Reply>> sender = node -> send(node, path, request, failedAttempts);
-        URI node = nodes.begin(avoided);
         CompletableFuture<Reply> reply = request.repeatable()
-                ? new Race(node, avoided, sender).start()
-                : sender.apply(node);
+                ? new Race(nodes.begin(avoided), avoided, sender).start()
+                : scout(avoided).thenCompose(ready -> sender.apply(nodes.beginAtLatest(avoided)));
         probe();
         return reply;
+    }
+
+    /**
+     * Completes once some node has just answered, or none seems about to. A request that cannot be copied would otherwise
+     * wait for each silent node in turn, and operators give such orders just when nodes are down.
+     */
+    private CompletableFuture<Boolean> scout(Set<URI> avoided) {
+        int scouts = Math.min(MOST_SCOUTS, nodes.count() - avoided.size());
+        if (scouts < 2 || nodes.hasJustAnswered(avoided)) return CompletableFuture.completedFuture(true);
+        var found = new CompletableFuture<Boolean>();
+        var left = new AtomicInteger(scouts);
+        Future<?> patience = after(attemptTimeout.dividedBy(2), () -> found.complete(false));
+        for (URI node : nodes.beginAtSeveral(scouts, avoided)) {
+            send(node, HEALTH.path(), HEALTH, 0).thenAccept(reply -> {
+                if (reply.succeeded() || left.decrementAndGet() == 0) found.complete(reply.succeeded());
+            });
+        }
+        return found.whenComplete((healthy, failure) -> patience.cancel(false));
     }
 
     private CompletableFuture<Reply> send(URI node, String path, Request request, int failedAttempts) {

@@ -153,6 +153,22 @@ class WritesTest {
 
     @Test
     @Timeout(30)
+    void anOrderThatIsNotSafeToCopyWaitsOnNoSilentNode() throws IOException {
+        try (FakeNode silent = new FakeNode((asked, exchange) -> new CountDownLatch(1).await());
+                FakeNode live = new FakeNode((asked, exchange) -> send(exchange, 200, "{\"members\":[]}"))) {
+            List<URI> urls = Stream
+                    .concat(IntStream.range(0, 7).mapToObj(i -> silent.url().resolve("/" + i)), Stream.of(live.url()))
+                    .toList();
+            LedgerClient client = LedgerClient.builder(urls, "secret").attemptTimeout(Duration.ofSeconds(20))
+                    .timeout(Duration.ofSeconds(10)).build();
+            for (int i = 0; i < 3; i++)
+                client.delete("/v1/cluster/nodes/" + i, "members");
+            assertThat(silent.asked).allMatch(asked -> asked.target().endsWith("/health"));
+        }
+    }
+
+    @Test
+    @Timeout(30)
     void returnsToANodeOnceItIsHealthy() throws IOException {
         AtomicBoolean healthy = new AtomicBoolean();
         try (FakeNode flaky = new FakeNode((asked, exchange) -> {
