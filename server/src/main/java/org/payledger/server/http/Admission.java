@@ -16,10 +16,10 @@ import java.util.function.LongSupplier;
  * <p>Room is counted in bytes of {@link Exchange#cost}. It is a fixed amount or, for writes, what the lane has finished
  * in the last 300 ms if that is more, so that a slow disk or a distant peer does not starve it. Callers take turns.
  *
- * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has had a refusal, and until
- * it is short again. Its newest requests then go first, since their senders are surely still there. A burst or a failover
- * ends before that, so refusals do not add retries to them. Waiting costs nothing, so it also slows a flood to a rate at
- * which refusing is cheap. Nothing here remembers an overload once it has passed.
+ * <p>A caller floods the lane once its line has stayed long for 750 ms of the lane's work, or has many requests within a
+ * second of a refusal. Its newest requests then go first, since their senders are surely still there. A burst or a
+ * failover ends before that, so refusals do not add retries to them. Waiting costs nothing, so it also slows a flood to a
+ * rate at which refusing is cheap. Nothing here remembers an overload for more than a second.
  */
 final class Admission {
     /** A request in line. */
@@ -36,6 +36,8 @@ final class Admission {
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(2000);
     private static final long FLOOD_AFTER_NANOS = MILLISECONDS.toNanos(750);
     private static final long FLOOD_WAIT_NANOS = MILLISECONDS.toNanos(300);
+    /** Refusals may empty a line for a moment. Without this, it would then grow for a second again. */
+    private static final long WARY_NANOS = MILLISECONDS.toNanos(1000);
     private static final long STALL_NANOS = MILLISECONDS.toNanos(200);
     /** A line is long when it has more requests than this, and the oldest has waited longer than that. */
     private static final int LONG_LINE = 64;
@@ -82,6 +84,7 @@ final class Admission {
     private long servedNanos;
     /** A clock that stands still while the lane finishes nothing, since a line that grows then is no flood. */
     private long servingNanos;
+    private long waryUntilNanos;
     private long refusingNanos;
     private long pacedBytesPerSecond;
     private long restedNanos;
@@ -188,7 +191,7 @@ final class Admission {
         for (Line line : List.copyOf(turns)) {
             while (refusingNanos > 0 && !line.tickets.isEmpty()
                     && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
-                line.shortNanos = Math.min(line.shortNanos, servingNanos - FLOOD_AFTER_NANOS);
+                waryUntilNanos = nowNanos + WARY_NANOS;
                 long begun = stopwatch.getAsLong();
                 Waiter stale = line.tickets.removeFirst().waiter;
                 if (stale.isWaiting()) stale.refuse();
@@ -206,7 +209,8 @@ final class Admission {
     }
 
     private boolean floods(Line line) {
-        return line.tickets.size() > LONG_LINE && servingNanos - line.shortNanos >= FLOOD_AFTER_NANOS;
+        return line.tickets.size() > LONG_LINE
+                && (nowNanos < waryUntilNanos || servingNanos - line.shortNanos >= FLOOD_AFTER_NANOS);
     }
 
     private long waited(Line line) {
