@@ -45,9 +45,9 @@ final class NextRelease {
                         + " ? Reply.Refused.of(Refusal.Reason.NOT_REVERSIBLE) : $1, order.reference()");
         release.edit("server", "api/Orders", "(only\\(\"from\", \"to\")(.*?new Order.Transfer\\(.*?)\\);",
                 "$1, \"reference\"$2, body.has(\"reference\") ? body.string(\"reference\") : null);");
-        release.edit("server", "api/Documents", "(void transfer\\(.*?writeStartObject\\(\\);)",
+        release.edit("server", "api/Documents", "(void transfer\\(.*?startObject\\(\\);)",
                 "$1 if (recorded.cause() instanceof Cause.Transfer(_, String reference) && reference != null)"
-                        + " json.writeStringProperty(\"reference\", reference);");
+                        + " json.field(\"reference\", reference);");
         release.edit("server", "cluster/NodeReport", "(record Replica\\([^)]*)\\) \\{",
                 "$1, " + SINCE + "(value = " + version + ", ignorable = true)" + TEXT + "hint) {"
                         + "public Replica(int s, Phase p, long a, long d, String t) { this(s, p, a, d, t, \"new\"); }");
