@@ -1,0 +1,65 @@
+package org.payledger.ledger.gateway;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.payledger.ledger.model.Recorded;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.Order;
+
+/** Each kind of request is answered while every shard is down that the promises do not name for it. */
+final class NeededShardsTest extends LedgerScript {
+    private final String ann = customer(0, 1000);
+    private final String shop = merchant(2);
+    private final Order order = payment(ann, shop, 100, 10);
+
+    @Test
+    void aFirstPaymentNeedsItsKeysAndBothAccountsHomes() {
+        leaveOnly(0, 1, 2);
+        value(submit(keyOn(1), order));
+    }
+
+    @Test
+    void aLaterOneNeedsNoMerchantsHomeAndATaggedOneNoOtherShard() {
+        applied(order);
+        leaveOnly(0, 1);
+        value(submit(keyOn(1), order));
+        leaveOnly(0);
+        value(submit("{" + ann + "}order", order));
+    }
+
+    @Test
+    void aLookUpOrAConfirmationNeedsOnlyItsPaymentsShard() {
+        Recorded payment = applied(order);
+        leaveOnly(0);
+        assertThat(notify(payment, Fact.Type.PAYMENT_SUCCEEDED, "", 0)).isEqualTo(Delivery.APPLIED);
+        assertThat(world.await(gateway.find(payment.id()))).isPresent();
+    }
+
+    @Test
+    void aBalanceNeedsTheShardsThatHavePostedLately() {
+        applied(order);
+        leaveOnly(0, 2);
+        assertThat(balance(shop)).isEqualTo(90);
+        leaveOnly(2);
+        assertThatThrownBy(() -> balance(shop)).isInstanceOf(Unavailable.class);
+
+        leaveOnly(0, 1, 2, 3);
+        sweepAfter(11 * 60_000_000);
+        leaveOnly(2);
+        assertThat(balance(shop)).isEqualTo(90);
+    }
+
+    @Test
+    void aSnapshotNeedsAll() {
+        leaveOnly(0, 1, 2);
+        assertThatThrownBy(() -> world.await(gateway.snapshot())).isInstanceOf(Unavailable.class);
+    }
+
+    private void leaveOnly(Integer... running) {
+        for (int shard = 0; shard < 4; shard++)
+            world.setReachable(shard, List.of(running).contains(shard));
+    }
+}
