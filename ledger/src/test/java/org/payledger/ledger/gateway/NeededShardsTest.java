@@ -1,13 +1,13 @@
 package org.payledger.ledger.gateway;
 
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.payledger.ledger.model.Recorded;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Recorded;
 
 /** Each kind of request is answered while every shard is down that the promises do not name for it. */
 final class NeededShardsTest extends LedgerScript {

@@ -22,11 +22,11 @@ record BarePlan(Theme theme, LedgerRules rules, int shards, int spareShards, int
 
     /** What a run has besides its traffic and its faults. Consecutive seeds take these in turn. */
     enum Theme {
-        PLAIN, KEYS_EXPIRE, DATES_JUMP, CROWD, LONG_STOP, RESTORE, API_KEYS, HOARD
+        PLAIN, SCRAMBLE, KEYS_EXPIRE, DATES_JUMP, CROWD, LONG_STOP, RESTORE, API_KEYS, HOARD
     }
 
-    private static final List<Theme> TURNS = List.of(Theme.PLAIN, Theme.KEYS_EXPIRE, Theme.DATES_JUMP, Theme.PLAIN,
-            Theme.RESTORE, Theme.API_KEYS, Theme.PLAIN, Theme.LONG_STOP);
+    private static final List<Theme> TURNS = List.of(Theme.PLAIN, Theme.KEYS_EXPIRE, Theme.DATES_JUMP, Theme.SCRAMBLE,
+            Theme.RESTORE, Theme.API_KEYS, Theme.SCRAMBLE, Theme.LONG_STOP);
 
     static BarePlan draw(long seed, RandomGenerator random) {
         Theme theme = seed % 29 == 9
@@ -38,11 +38,12 @@ record BarePlan(Theme theme, LedgerRules rules, int shards, int spareShards, int
                 brief ? random.nextLong(300_000, 2_000_000) : usual.windowMicros(),
                 brief ? 45_000_000 : usual.retentionMicros(), random.nextBoolean() ? 500_000 : usual.pendingMicros(),
                 random.nextBoolean() ? random.nextLong(1, 500_000) : usual.idleMicros());
-        return new BarePlan(theme, rules, random.nextInt(1, 5), theme == Theme.API_KEYS ? 2 : random.nextInt(3),
+        return new BarePlan(theme, rules, random.nextInt(theme == Theme.SCRAMBLE ? 2 : 1, 5),
+                theme == Theme.API_KEYS ? 2 : random.nextInt(3),
                 random.nextInt(1, 5),
                 random.nextInt(8) == 0,
                 new Population(2, 1, random.nextInt(1, 4), random.nextInt(1, 3), random.nextInt(2, 8)),
-                theme == Theme.CROWD ? 150 : random.nextInt(5, 40));
+                theme == Theme.CROWD ? 150 : theme == Theme.SCRAMBLE ? 2 : random.nextInt(5, 40));
     }
 
     Duration allowance() {

@@ -75,6 +75,12 @@ final class BareRun {
         ledger.weather = Weather.draw(random);
         long millis = 20L << random.nextInt(8);
         traffic.burst(plan.stories(), millis);
+        for (int left = plan.theme() == BarePlan.Theme.SCRAMBLE ? 5 : 0; left > 0; left--) {
+            traffic.callers.later(random.nextLong(millis), () -> {
+                traffic.tangles.scramble();
+                within(200, () -> disturb(true));
+            });
+        }
         if (plan.theme() == BarePlan.Theme.HOARD) sequels.hoard(millis);
         for (int left = random.nextInt(10); left > 0; left--)
             within(millis, () -> disturb(true));

@@ -28,6 +28,7 @@ import org.payledger.tools.chaos.load.Tangles;
 /** What the callers of one run ask for: a seed's own choice of the fault test's stories, and then everything again. */
 final class Traffic {
     final Callers callers;
+    final Tangles tangles;
 
     private final SimulatedLedger ledger;
     private final int largestBurst;
@@ -68,7 +69,8 @@ final class Traffic {
         people = ledger.people();
         readers = new Readers(callers::ask, people, recorder, 4 << random.nextInt(8));
         List<Story> all = new ArrayList<>(new Races(callers, people, random).stories());
-        all.addAll(new Tangles(callers, people, readers, random).stories());
+        tangles = new Tangles(callers, people, readers, random);
+        all.addAll(tangles.stories());
         all.add(new Story(16, new Shop(ledger, callers)::takeOrder));
         all.add(new Story(16, new StandardMix(callers, people, random)::nextPayment));
         all.add(new Story(8, new Processors(callers, people, recorder, random, null)::next));

@@ -37,7 +37,12 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
         return List.of(new Story(8, this::severalCharges), new Story(3, this::closedExcess),
                 new Story(3, () -> readers.exceptions(false).thenAccept(this::closeOne)),
                 new Story(4, this::strayFacts), new Story(4, this::wrongIds), new Story(2, this::fundsOfAnExpiredHold),
-                new Story(4, this::refundTwice), new Story(3, this::datedDispute), new Story(3, this::debtor));
+                new Story(4, this::refundTwice), new Story(3, this::datedDispute), new Story(3, this::debtor),
+                new Story(4, this::scramble));
+    }
+
+    public void scramble() {
+        new Scramble(caller, people, random).start();
     }
 
     void next() {
@@ -140,9 +145,10 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
     private void refundTwice() {
         whenPaid(id -> {
             soon(new Refund(newId(random), id, "own", 100));
-            soon(new Refund(newId(random), id, "own", 100));
+            caller.whenApplied(new Refund(newId(random), id, "own", 100), _ -> soon(random.nextBoolean()
+                    ? notice(id, Fact.ofRefund("succeeded", "another", 100))
+                    : new Refund(newId(random), id, null, 100)));
             if (random.nextBoolean()) soon(notice(id, Fact.ofRefund("succeeded", "own", 100)));
-            if (random.nextBoolean()) soon(notice(id, Fact.ofRefund("succeeded", "another", 100)));
             if (random.nextBoolean()) soon(notice(id, Fact.ofDispute("opened", "own", 100)));
         });
     }
