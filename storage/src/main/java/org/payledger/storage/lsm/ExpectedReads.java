@@ -17,6 +17,7 @@ final class ExpectedReads {
     private int end;
     private int next;
     private int loaded;
+    private int entry;
 
     void clear() {
         end = 0;
@@ -38,6 +39,12 @@ final class ExpectedReads {
 
     /** Notes a read, and returns whether its key is known to be absent. The first read past a window loads the next. */
     boolean reach(Probe key, Memtable active, Prefetch window) {
+        // A reader may go through some keys to see where they lead, before the entry that reads them all begins.
+        if (entry != window.entries) {
+            entry = window.entries;
+            next = 0;
+            loaded = 0;
+        }
         int limit = Math.min(end, next + WORDS * MAX_SKIPPED);
         for (int at = next; at < limit; at += WORDS) {
             if (words[at] != key.hash) continue;
@@ -55,11 +62,5 @@ final class ExpectedReads {
             window.tags[i] = (int) (words[next + WORDS * i + 2] >> 1);
         loaded = next + WORDS * count;
         active.sift(window, Prefetch.firstBits(count));
-    }
-
-    /** A reader may go through some keys to see where they lead, before the entry that reads them all begins. */
-    void rewind() {
-        next = 0;
-        loaded = 0;
     }
 }

@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
 final class Forest {
     private static final Logger LOG = LoggerFactory.getLogger(Forest.class);
     private static final long EXPIRY_INTERVAL_MICROS = 60_000_000;
+    private static final long TENDING_INTERVAL_MICROS = 1_000_000;
+    private static final long TENDED_BYTES = 16 << 10;
     /** How many times the active memtables' limit the {@link Backlog} may hold. */
     private static final int BACKLOG_SHARES = 3;
     /** A resident table that is smaller than this is never worth giving up. */
@@ -36,6 +38,9 @@ final class Forest {
     private long activeBytes;
     private long maxActiveBytes;
     private long residentBytes;
+    private long untendedBytes;
+    private long nextTendingMicros = Long.MIN_VALUE;
+    private long seenChanges;
     private long nowMicros;
     private long nextExpiryMicros = Long.MIN_VALUE;
     /** Set from when an entry's reads may have been checked or fetched until it begins, so that they stay in memory. */
@@ -93,6 +98,7 @@ final class Forest {
         reader.requireOpen();
         Memtable memtable = active[tree];
         long before = memtable.entries.bytes();
+        untendedBytes += keyLength + valueLength;
         memtable.put(written[tree].set(key, 0, keyLength), value, valueOffset, valueLength);
         // A memtable is weighed only once for each few kilobytes that it grows by.
         if (!memtable.resident && (before ^ memtable.entries.bytes()) >>> 12 != 0) keepWithinBudget(tree);
@@ -135,12 +141,8 @@ final class Forest {
         // The time may move in the middle of an entry, whose rows must stay in memory to its end.
         if (!asksForRoom) catchUp();
         layersHeld = false;
-        for (TreeReader tree : reader.trees)
-            tree.rewind();
-        undo.trim();
-        tendResidents();
-        storage.chunks.restock(workers);
-        maxActiveBytes = storage.maxActiveBytes();
+        space.entries++;
+        if (untendedBytes >= TENDED_BYTES || micros >= nextTendingMicros) tend();
         if (micros >= nextExpiryMicros) {
             Retention retention = new Retention(micros, expiredBeforeMicros, lifeMicros);
             nextExpiryMicros = micros + Math.min(EXPIRY_INTERVAL_MICROS, retention.bucketMicros());
@@ -156,10 +158,23 @@ final class Forest {
     private void catchUp() {
         if (layersHeld) return;
         layersHeld = true;
+        long changes = upkeep.layerChanges.get();
+        if (changes == seenChanges) return;
+        seenChanges = changes;
         for (int tree = 0; tree < trees.length; tree++) {
             if (reader.trees[tree].isBehind(trees[tree]))
                 reader.replace(tree, TreeReader.following(active[tree], trees[tree], blocks::find, space));
         }
+    }
+
+    /** This visits every table, which would cost a small entry more cache misses than its own rows do. */
+    private void tend() {
+        untendedBytes = 0;
+        nextTendingMicros = nowMicros + TENDING_INTERVAL_MICROS;
+        undo.trim();
+        tendResidents();
+        storage.chunks.restock(workers);
+        maxActiveBytes = storage.maxActiveBytes();
     }
 
     private void tendResidents() {

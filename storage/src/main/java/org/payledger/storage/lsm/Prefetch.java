@@ -10,6 +10,8 @@ final class Prefetch {
     final long[] prefixes = new long[ROWS];
     final int[] addresses = new int[ROWS];
     final long[] places = new long[3 * ROWS];
+    /** How many log entries its thread has begun. */
+    int entries;
 
     static long firstBits(int count) {
         return -1L >>> (Long.SIZE - count);

@@ -110,6 +110,7 @@ final class Tree {
     private void publish(List<Changes> frozen, @Nullable Memtable cache, List<Run> runs) {
         Layers old = layers;
         layers = new Layers(frozen, cache, runs, cleaner);
+        upkeep.layerChanges.incrementAndGet();
         old.release();
     }
 

@@ -69,11 +69,6 @@ final class TreeReader {
         return active.resident || absent ? null : findInLayers();
     }
 
-    /** Called when an entry begins. */
-    void rewind() {
-        expected.rewind();
-    }
-
     private @Nullable Row findInLayers() {
         for (Memtable memtable : layers.memtables) {
             if (memtable.find(probe, mark, row)) return row;

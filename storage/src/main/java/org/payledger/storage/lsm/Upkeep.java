@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -21,6 +22,9 @@ final class Upkeep {
     final Lane ordered = new Lane();
     /** Merges, the shortest first, so that small runs do not pile up behind a long one. */
     final Lane merges = new Lane();
+
+    /** Counts the changes to any tree's layers, after each is made. */
+    final AtomicLong layerChanges = new AtomicLong();
 
     private final Workers workers;
     private final Runnable onFailure;
