@@ -23,33 +23,49 @@ final class Shape<T> {
     static final Shape<Transaction> TRANSACTION = having(Transaction.class, Transaction::id);
     static final Shape<Refund> REFUND = having(Refund.class, Refund::id);
     static final Shape<Hold> HOLD = having(Hold.class, Hold::id);
-    static final Shape<JsonNode> ANY = having(JsonNode.class, tree -> tree);
+    static final Shape<JsonNode> ANY = new Shape<>(binding(JsonNode.class), tree -> tree);
 
     private final Function<JsonParser, @Nullable T> reader;
+    private final Function<JsonNode, @Nullable T> treeReader;
+
+    private Shape(Function<JsonParser, @Nullable T> reader, Function<JsonNode, @Nullable T> treeReader) {
+        this.reader = reader;
+        this.treeReader = treeReader;
+    }
 
     private Shape(Function<JsonParser, @Nullable T> reader) {
-        this.reader = reader;
+        this(reader, tree -> {
+            try (JsonParser json = Json.MAPPER.treeAsTokens(tree)) {
+                json.nextToken();
+                return attempt(reader, json);
+            }
+        });
     }
 
     private static <T> Shape<T> having(Class<T> type, Function<T, @Nullable Object> field) {
         return new Shape<T>(json -> {
-            T value = Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readValue(json);
+            T value = binding(type).apply(json);
             return value == null || field.apply(value) == null ? null : value;
         });
     }
 
+    private static <T> Function<JsonParser, @Nullable T> binding(Class<T> type) {
+        return json -> Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValue(json);
+    }
+
     @Nullable
     T read(JsonNode tree) {
-        try (JsonParser json = Json.MAPPER.treeAsTokens(tree)) {
-            json.nextToken();
-            return read(json);
-        }
+        return treeReader.apply(tree);
     }
 
     /** Begins at the body's first token. */
     @Nullable
     T read(JsonParser json) {
+        return attempt(reader, json);
+    }
+
+    private static <T> @Nullable T attempt(Function<JsonParser, @Nullable T> reader, JsonParser json) {
         try {
             return reader.apply(json);
         } catch (RuntimeException e) {

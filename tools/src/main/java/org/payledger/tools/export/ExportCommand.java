@@ -119,12 +119,14 @@ public final class ExportCommand implements Callable<Integer> {
         sink.finish();
     }
 
-    private synchronized void write(Sink sink, List<? extends Row> rows) {
+    private void write(Sink sink, List<? extends Row> rows) {
         try {
             sink.write(rows);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        rows.forEach(row -> totals.merge(row.currency(), row.value(), BigInteger::add));
+        synchronized (totals) {
+            rows.forEach(row -> totals.merge(row.currency(), row.value(), BigInteger::add));
+        }
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 
 /** Where an export's rows go. For one thread at a time. */
 interface Sink {
+    /** Several threads may call this at once, and the rows of one call stay together. */
     void write(List<? extends Row> rows) throws IOException;
 
     /** Writes whatever is still held back, once every row has come. */

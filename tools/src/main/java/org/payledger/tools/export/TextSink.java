@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.payledger.client.Json;
 import org.payledger.tools.cli.Output;
@@ -19,28 +20,28 @@ final class TextSink implements Sink {
     TextSink(Writer out, Format format, List<String> header) throws IOException {
         this.out = out;
         this.format = format;
-        if (format == Format.CSV) writeCsv(Stream.of(header));
+        if (format == Format.CSV) out.write(csv(Stream.of(header)));
     }
 
     @Override
     public void write(List<? extends Row> rows) throws IOException {
-        if (format == Format.CSV) {
-            writeCsv(rows.stream().map(Row::cells));
-        } else {
-            for (Row row : rows)
-                out.write(Json.MAPPER.writeValueAsString(row) + "\n");
+        String text = format == Format.CSV
+                ? csv(rows.stream().map(Row::cells))
+                : rows.stream().map(row -> Json.MAPPER.writeValueAsString(row) + "\n").collect(Collectors.joining());
+        synchronized (this) {
+            out.write(text);
+            if (out instanceof PrintWriter printer) Output.requireWritten(printer);
         }
-        if (out instanceof PrintWriter printer) Output.requireWritten(printer);
     }
 
-    private void writeCsv(Stream<? extends List<?>> records) throws IOException {
+    private static String csv(Stream<? extends List<?>> records) throws IOException {
         var text = new StringWriter();
         try (CsvWriter writer = CsvWriter.builder().build(text)) {
             records.forEach(cells -> writer.writeRecord(cells.stream()
                     .map(cell -> cell instanceof String words ? SpreadsheetCsv.asText(words) : cell.toString())
                     .toList()));
         }
-        out.write(text.toString());
+        return text.toString();
     }
 
     @Override

@@ -42,7 +42,7 @@ final class WorkbookSink implements Sink {
     }
 
     @Override
-    public void write(List<? extends Row> rows) throws IOException {
+    public synchronized void write(List<? extends Row> rows) throws IOException {
         for (Row row : rows) {
             if (nextRow == Worksheet.MAX_ROWS) {
                 sheet.finish();
