@@ -5,10 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.payledger.storage.DamagedStore;
 
 /**
- * What a replica drives. {@link #restore} is called on a worker, and everything else on the replica's loop, where it
- * must not block. Only {@link #changed} may overlap with a restore. A throw from any method, or from a task given to
+ * What a replica drives. {@link #restore} and {@link #verify} are called on a worker, and everything else on the replica's loop, where it
+ * must not block. Only {@link #changed} and a verification may overlap with a restore. A throw from any method, or from a task given to
  * {@link Replica#read} or {@link Replica#readLocal}, halts the replica.
  *
  * @param <A> what the proposer of an entry attaches to it, such as the callers who wait for its result
@@ -22,6 +23,12 @@ public interface StateMachine<A> {
      * @return the index that {@link #checkpoint} was given, according to the files; 0 for a group's first state
      */
     long restore(@Nullable Path checkpoint) throws IOException;
+
+    /**
+     * Reads one file of a whole checkpoint, and throws {@link DamagedStore} if it fails the state machine's own checks. A
+     * file that rotted before its checkpoint was taken has the checksum that the manifest lists.
+     */
+    default void verify(Path checkpoint, String file) throws IOException {}
 
     /**
      * Says whether the next entry can be applied without waiting. If not, it must call {@code wake} from any thread

@@ -92,6 +92,11 @@ public final class Download {
         return sound;
     }
 
+    /** Where the files that have arrived are. */
+    public Path files() {
+        return root;
+    }
+
     /** Makes the copy the latest checkpoint. */
     public void commit(Manifest manifest) throws IOException {
         checkpoints.commit(staged, manifest);

@@ -86,7 +86,7 @@ final class CheckpointCopy {
             return;
         }
         if (missing.isEmpty()) {
-            install();
+            inspect(0);
             return;
         }
         StoredFile file = manifest.files().get(missing.getFirst());
@@ -113,6 +113,22 @@ final class CheckpointCopy {
             site.loop().schedule(Math.max(0, nextAt - site.loop().nanoTime()),
                     () -> jobs.guard(() -> copyFrom(end == file.bytes() ? 0 : end)));
         }));
+    }
+
+    /** Rot that the sender has not noticed must not take the place of this replica's own files. */
+    private void inspect(int number) {
+        if (!target.equals(raft.wantedCheckpoint())) {
+            giveUp("it is no longer wanted");
+        } else if (number == manifest.files().size()) {
+            install();
+        } else {
+            StoredFile file = manifest.files().get(number);
+            jobs.offload(Loop.Workers.BACKGROUND, () -> checkpointer.machineAccepts(download.files(), file), sound -> {
+                if (sound) inspect(number + 1);
+                else
+                    when(ask(Request.Part.SUSPECT, number, 0, 0), _ -> giveUp(file.name() + " is damaged"));
+            });
+        }
     }
 
     /**

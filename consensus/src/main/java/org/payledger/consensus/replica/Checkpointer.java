@@ -1,5 +1,6 @@
 package org.payledger.consensus.replica;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.consensus.log.Log;
 import org.payledger.runtime.Loop;
+import org.payledger.storage.DamagedStore;
 
 /** Takes a run's checkpoints, serves them to peers, and deletes the files that they make needless. */
 final class Checkpointer {
@@ -120,7 +122,7 @@ final class Checkpointer {
             return Jobs.refusal("the range is not within the file");
         }
         return site.loop().offload(Loop.Workers.BACKGROUND, () -> {
-            if (request.part() == Request.Part.SUSPECT) checkpoints.verify(manifest, List.of(file));
+            if (request.part() == Request.Part.SUSPECT) verify(manifest, file);
             return checkpoints.read(manifest, file, request.offset(), request.length());
         }).whenComplete((_, failure) -> {
             // A checkpoint that was swept meanwhile is no fault of the disk's.
@@ -129,6 +131,23 @@ final class Checkpointer {
             else
                 jobs.halt(Halt.of(failure));
         });
+    }
+
+    /** Reads one of a checkpoint's files, and throws {@link Damaged} if anything is wrong with it. It blocks. */
+    void verify(Manifest manifest, StoredFile file) throws IOException {
+        checkpoints.verify(manifest, List.of(file));
+        Path files = checkpoints.filesOf(manifest);
+        if (!machineAccepts(files, file)) throw new Damaged(files.resolve(file.name()), "it fails its own checksum");
+    }
+
+    /** It blocks. */
+    boolean machineAccepts(Path files, StoredFile file) throws IOException {
+        try {
+            machine.verify(files, file.name());
+            return true;
+        } catch (DamagedStore _) {
+            return false;
+        }
     }
 
     void stop() {

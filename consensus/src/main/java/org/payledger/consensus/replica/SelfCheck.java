@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -103,7 +102,7 @@ final class SelfCheck {
         Manifest checkpoint = checkpointer.latest();
         Optional<StoredFile> next = checkpoint.files().stream().filter(file -> !sound.contains(file)).findFirst();
         if (next.isEmpty()) return completedFuture(true);
-        return look(() -> site.directory().checkpoints().verify(checkpoint, List.of(next.get()))).thenCompose(found -> {
+        return look(() -> checkpointer.verify(checkpoint, next.get())).thenCompose(found -> {
             if (found.isEmpty()) sound.add(next.get());
             else if (!isReplaced(checkpoint)) damage.ofState = found.get();
             return ofState(sound);

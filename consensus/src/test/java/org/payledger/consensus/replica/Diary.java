@@ -83,6 +83,11 @@ final class Diary implements StateMachine<Diary.Receipt> {
     }
 
     @Override
+    public void verify(Path checkpoint, String file) throws IOException {
+        read(checkpoint.resolve(file));
+    }
+
+    @Override
     public boolean isReadyFor(long index, ByteBuffer entry, Runnable whenReady) {
         wake = whenReady;
         return !stalled;

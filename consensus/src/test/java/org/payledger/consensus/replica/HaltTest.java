@@ -22,6 +22,7 @@ import org.payledger.consensus.core.Message;
 import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Trust;
 import org.payledger.consensus.core.Voice;
+import org.payledger.runtime.Loop;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
 import org.payledger.storage.files.Disk;
 
@@ -269,6 +270,27 @@ class HaltTest {
         small.await("its files to be open", () -> small.raft(damaged) != null);
         flipABitOfTheCheckpoint(small, damaged);
         small.write(1);
+    }
+
+    @Test
+    void aFileThatRottedBeforeItsCheckpointWasTakenIsNotSpread() {
+        Group small = withCheckpoints();
+        small.hurt.clear();
+        int laggard = small.followers().getFirst();
+        int sender = small.leader();
+        small.hurt.add(sender);
+        small.kill(laggard);
+        small.node(sender).diary().afterWriting = () -> small.node(sender).loop().offload(Loop.Workers.BACKGROUND,
+                () -> {
+                    for (Path draft : Disk.list(small.directory(sender).checkpoints().directory())) {
+                        if (draft.toString().contains("draft")) Group.flipBit(draft.resolve("files/lines-1000000"), 3);
+                    }
+                    return true;
+                });
+        small.write(60);
+        small.start(laggard);
+        small.awaitProblem(sender, "fails its own checksum");
+        small.await("the laggard", () -> small.status(laggard).caughtUp());
     }
 
     private static Group withCheckpoints() {

@@ -31,6 +31,7 @@ import org.payledger.server.host.Caller.Refusal;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.StoreUsage;
+import org.payledger.storage.lsm.CheckpointFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -238,6 +239,11 @@ public final class ShardHost {
                 crossCheck.add(time, digest);
             });
             return state.get().store().checkpointIndex();
+        }
+
+        @Override
+        public void verify(Path checkpoint, String file) throws IOException {
+            CheckpointFiles.verifyIn(checkpoint, file);
         }
 
         @Override

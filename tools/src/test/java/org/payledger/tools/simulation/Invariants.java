@@ -45,7 +45,6 @@ final class Invariants {
 
     /** A loop still reads a row from disk where fetching ahead has missed it. That costs only time. */
     private static final boolean NO_COLD_READS = Boolean.getBoolean("simulation.noColdReads");
-
     private static final Pattern OWNER = Pattern.compile("/(group|shard)-(\\d+)");
 
     private final Cluster cluster;
@@ -74,7 +73,9 @@ final class Invariants {
 
     void watch(NodeProcess node) {
         node.machine.disk().whenUsedOnLoop(change -> {
-            if (change || NO_COLD_READS) diary.fail("No disk on a loop", "node " + node.id, new Throwable("used here"));
+            if (change || NO_COLD_READS)
+                diary.fail("No disk on a loop", "node " + node.id + " in " + ledgerFrames(),
+                        new Throwable("used here"));
         });
         Map<ShardHost, ReplicaStatus> seen = new HashMap<>();
         node.process.checkAfterEachTurn(() -> {
@@ -221,5 +222,11 @@ final class Invariants {
             journal.update(view.read(position));
         sums.put("journal", journal.getValue());
         return sums;
+    }
+
+    private static List<String> ledgerFrames() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> frame.getClassName().contains(".ledger.shard."))
+                        .map(StackWalker.StackFrame::getMethodName).limit(8).toList());
     }
 }
