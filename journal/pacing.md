@@ -64,5 +64,55 @@ The compiler was still at work in the first five rows, so the trend there is ove
 | The same, with the leaders in one plane of the grid | 92; 204 and 86; 178 |
 | That, without a stream's answers taking turns with its calls | 122; 255 and 130; 283 |
 
-With 32 streams each, the generators' own two cores were full, and the leaders had 60% more packets. So a client follows the leaders only
-from 1,000 calls a second for each, where we had first chosen 300.
+With 32 streams each, the generators' own two cores were full, and the leaders had 60% more packets.
+
+The last two trials ran four clusters side by side, each under four clients. Cells are the last round, when the compilers had settled.
+
+| p50; p99 | 12 machines | 24 | 48 |
+|---|---|---|---|
+| The loop rests | 77; 246 | 76; 183 | 66; 149 |
+| **Links are paced** | 52; 98 | 62; 119 | 65; 99 |
+| Calls also go to their leaders | | 57; 137 | 52; 123 |
+| That, with the leaders in one plane | | 45; 105 | 52; 134 |
+| That, at 0.6 ms a write | | 45; 119 | 44; 114 |
+| That, at 0.4 to 1.4 ms by how busy the machine is | | 47; 109 | 50; 130 |
+| Links are paced, and 12 machines have 12 shards, not 4 | 60; 132 | | |
+
+| p50; p99 of the last two rounds, at a noisier time | 12 machines | 24 | 48 |
+|---|---|---|---|
+| Links are paced | 78; 166 and 56; 144 | 86; 178 and 67; 179 | 85; 199 and 71; 159 |
+| **Calls also go to a follower of their shard** | 38; 93 and 37; 84 | 52; 120 and 51; 148 | 65; 150 and 64; 141 |
+| That, with the leaders in one plane | 50; 111 and 39; 114 | 68; 162 and 59; 160 | 87; 205 and 67; 153 |
+| Calls go to any replica of their shard | 44; 98 and 43; 115 | 63; 141 and 61; 165 | 121; 259 and 93; 201 |
+| To a follower, and 12 machines have 8 shards | 88; 188 and 80; 182 | | |
+
+Rows with another number of shards were on other machines.
+
+## Choice
+
+- Links stand in line for a write of 1 ms, and take turns with their peers. Replication passes the line, since one entry in flight paces it.
+- A busy loop's turns keep 1.5 ms apart, which shares out the cost of waking and of cold caches.
+- A stream's answers take turns with its calls, and the client's packets keep up to 8 ms apart, where they kept 4.
+- A client with enough calls sends each to a follower of its shard. Leaders then had about twice the idle time.
+- The grid, one shard for three nodes, and one entry in flight stay. Nothing that we tried beat them.
+
+## Not built
+
+- **Forwarding the second step from the claim's leader** saves one crossing of four, or about 18 ms of 110 on 96 machines by the sums above.
+  The answer would then come from a node that was not called, which the inquiries after lost calls cannot follow. Sending
+  to a follower saves two crossings for callers that can.
+- **Fewer shards than cells** leaves machines without data, and data is why a cluster is large.
+- **Replicating to one follower first** was already done: see [spare followers](../docs/replication.md).
+
+## Wrong guesses
+
+- I took sending to leaders for the main gain, because it halved the median on 24 machines, and built it first. It moves all the
+  work to a third of the machines, and their stalls made the p99 no better, or worse. That client is in the commit "Have a busy client
+  find the leaders of a large cluster".
+- I let a client open a stream for every 300 calls a second. Its own packets were bounded, but thirty such clients would have sent one node
+  7,000 a second. A threshold has to be judged at the receiver.
+- I expected a pace that follows the machine's load to beat a fixed one. It made no difference that we could see.
+- My first packet counts were three times too high, since the kernel's TCP counters include the tunnel's own segments.
+- The first runs on 96 machines had twelve generators of two cores, which were as short of time as the nodes, and had a median of 185 ms.
+  With twenty it was 110.
+- Every trial's first minute or two is useless. The compiler then takes 10-20% of a core, and at a low priority it still uses up the quota.
