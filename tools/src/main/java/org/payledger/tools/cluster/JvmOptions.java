@@ -19,7 +19,6 @@ public final class JvmOptions {
             -XX:+UseCompactObjectHeaders
             -XX:+UseTransparentHugePages
             -XX:+ExitOnOutOfMemoryError
-            --finalization=disabled
             -Dio.netty.leakDetection.level=disabled
             """;
     private static final int MANY_CORES = 8;
