@@ -24,6 +24,8 @@ import org.payledger.ledger.protocol.Reply;
 final class Orders {
     private static final List<AccountKind> PAYMENT_KINDS = List.of(AccountKind.CUSTOMER, AccountKind.MERCHANT);
     private static final int PAYMENT_LEGS = 3;
+    private static final Cause OPENING = new Cause.Opening();
+    private static final Reply CREATED = new Reply.Created(false);
 
     private final Header header;
     private final AccountBook book;
@@ -31,9 +33,10 @@ final class Orders {
     private final Postings postings;
     private final Holds holds;
     private final Payments payments;
-    /** The id of the fee account that was last used, in UTF-8, and its currency. */
+    /** The currency that was last used, and the ids of two of its accounts in UTF-8. */
+    private @Nullable String latestCurrency;
     private byte[] fees = {};
-    private @Nullable String feesCurrency;
+    private byte[] funding = {};
 
     Orders(Header header, AccountBook book, Journal journal, Postings postings, Holds holds, Payments payments) {
         this.header = header;
@@ -79,23 +82,30 @@ final class Orders {
                     ? new Reply.Created(true)
                     : Reply.Refused.of(Refusal.Reason.ACCOUNT_EXISTS, definition.id());
         }
-        List<Leg> legs = Postings.move(Accounts.funding(definition.currency()), definition.id(), definition.currency(),
-                definition.openingBalance());
-        boolean funded = definition.openingBalance() > 0;
-        Reply obstacle = funded ? postings.unusable(postings.begin().of(legs).keep(1), List.of(), aids) : null;
+        long amount = definition.openingBalance();
+        if (amount == 0) {
+            book.createHome(definition);
+            return CREATED;
+        }
+        useCurrency(definition.currency());
+        Posting legs = postings.begin().add(funding, 0, funding.length, definition.currency(), -amount);
+        Reply obstacle = postings.unusable(legs, List.of(), aids);
         if (obstacle != null) return obstacle;
-        book.createHome(definition);
-        if (funded) postings.post(journal.begin(new Cause.Opening()), postings.begin().of(legs));
-        return new Reply.Created(false);
+        postings.post(journal.begin(OPENING), legs.add(book.createHome(definition), amount));
+        return CREATED;
+    }
+
+    private void useCurrency(String currency) {
+        if (currency.equals(latestCurrency)) return;
+        fees = Accounts.fees(currency).getBytes(StandardCharsets.UTF_8);
+        funding = Accounts.funding(currency).getBytes(StandardCharsets.UTF_8);
+        latestCurrency = currency;
     }
 
     /** Posts a payment and returns null, or returns what stands in its way. */
     private @Nullable Reply pay(PaymentOrder order, @Nullable Recorded hold, boolean disputed, List<Aid> aids) {
         String currency = order.currency;
-        if (!currency.equals(feesCurrency)) {
-            fees = Accounts.fees(currency).getBytes(StandardCharsets.UTF_8);
-            feesCurrency = currency;
-        }
+        useCurrency(currency);
         Posting legs = postings.begin()
                 .add(order.bytes, order.customerFrom, order.customerLength, currency, -order.amount)
                 .add(order.bytes, order.merchantFrom, order.merchantLength, currency, order.amount - order.fee)

@@ -49,6 +49,12 @@ final class Posting {
         return add(id, 0, id.length, currency, amount);
     }
 
+    Posting add(Account account, long amount) {
+        add(account.bytes, RowKeys.SLOT_BYTES, account.keyLength - RowKeys.SLOT_BYTES, account.currency, amount);
+        lines[size - 1].account = account;
+        return this;
+    }
+
     /** Adds a leg. Credits are positive. */
     Posting add(byte[] text, int from, int length, String currency, long amount) {
         if (size == lines.length) grow();

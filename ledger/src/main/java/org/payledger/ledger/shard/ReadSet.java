@@ -65,6 +65,7 @@ final class ReadSet {
     private String currency = "";
     private byte[] fees = {};
     private boolean feesNamed;
+    private String fundedCurrency = "";
     private boolean spansOnDisk;
 
     /** @param mayWait whether it may read from disk, to follow one row to the next */
@@ -84,6 +85,7 @@ final class ReadSet {
     Missing prefetch(List<Decoder> frames, Outlook present) {
         outlook = present;
         feesNamed = false;
+        fundedCurrency = "";
         spansOnDisk = !store.isResident(Table.SPANS);
         holdersDebits.clear();
         unnamed.clear();
@@ -236,7 +238,10 @@ final class ReadSet {
             case Command.Create create -> {
                 add(create.aids());
                 addAccount(create.definition().id());
-                addAccount(Accounts.funding(create.definition().currency()));
+                if (!create.definition().currency().equals(fundedCurrency)) {
+                    fundedCurrency = create.definition().currency();
+                    addAccount(Accounts.funding(fundedCurrency));
+                }
             }
             case Command.Join join -> addAccount(join.account());
             case Command.Invite invite -> addAccount(invite.account());
