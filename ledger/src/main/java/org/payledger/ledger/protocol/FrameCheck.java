@@ -52,7 +52,7 @@ public final class FrameCheck {
         if (command.claims) shard(command.shard);
         time(command.claimTime);
         require(command.early.isEmpty(), "early facts");
-        aids(command.aids);
+        if (command.aided) aids(command.aids);
     }
 
     private static void command(Command command) {

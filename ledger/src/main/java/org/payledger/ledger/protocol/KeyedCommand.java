@@ -34,6 +34,8 @@ public final class KeyedCommand {
     public @Nullable Order other;
     public List<Fact> early = List.of();
     public List<Aid> aids = List.of();
+    /** False only if it has no aids. It saves a call that lists of several classes make slow. */
+    public boolean aided;
 
     public static KeyedCommand of(Command command) {
         KeyedCommand keyed = new KeyedCommand();
@@ -57,8 +59,9 @@ public final class KeyedCommand {
         boolean ordered = !claims || in.readBoolean();
         pays = ordered && payment.read(in);
         other = ordered && !pays ? Frames.ORDERS.read(in) : null;
-        early = claims ? List.of() : FACTS.readList(in);
-        aids = claims ? List.of() : CommandWriter.AIDS.readList(in);
+        early = claims || in.skipIf(0) ? List.of() : FACTS.readList(in);
+        aided = !claims && !in.skipIf(0);
+        aids = aided ? CommandWriter.AIDS.readList(in) : List.of();
         return true;
     }
 

@@ -29,9 +29,12 @@ import org.payledger.ledger.store.Table;
  * again after {@link #save} or {@link #forget}, so no caller may hold one across those.
  */
 final class AccountBook {
-    /** This many fit in the processor's cache, together with the store's copies. */
-    private static final int MOST_LOADED = 512;
-    private static final int CHAINS = 4 * MOST_LOADED;
+    /**
+     * This many stay in the processor's nearest caches, with the store's copies. It decides which rows are written, and so
+     * a shard's digest: it may change only with the {@link RuleVersion}.
+     */
+    private static final int MOST_LOADED = 64;
+    private static final int CHAINS = 8 * MOST_LOADED;
 
     final Rows<AccountRow> rows;
     final ReplacedRows replaced = new ReplacedRows();

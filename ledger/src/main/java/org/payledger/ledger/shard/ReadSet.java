@@ -152,7 +152,7 @@ final class ReadSet {
             rows.add(Table.RESULTS, RowKeys.result(key, command.claimTime, command.keyHigh, command.keyLow),
                     RowKeys.RESULT_BYTES);
         }
-        if (!command.aids.isEmpty()) add(command.aids);
+        if (command.aided) add(command.aids);
         if (command.pays) add(command.payment);
         if (command.other != null) add(execution(command, command.other));
         if (outlook.parked() && mayHaveParked(command.key()) && command.hasOrder()) {

@@ -204,8 +204,10 @@ public final class Shard {
         Frames.open(in);
         replies.start();
         try {
-            while (in.hasMore() && !replies.isFull())
+            while (in.hasMore() && !replies.isFull()) {
                 answerNext(in);
+                book.forget();
+            }
             return replies.finish();
         } finally {
             book.forget();
@@ -288,7 +290,7 @@ public final class Shard {
     }
 
     private Reply apply(KeyedCommand command) {
-        spans.admit(command.aids);
+        if (command.aided) spans.admit(command.aids);
         return keyed.apply(command);
     }
 

@@ -49,7 +49,10 @@ record Batch(RuleVersion rules, long clockMicros, @Nullable Stopwatch stopwatch,
     }
 
     List<Decoder> calls() {
-        return frames.stream().map(Part::calls).toList();
+        List<Decoder> calls = new ArrayList<>(frames.size());
+        for (Part frame : frames)
+            calls.add(frame.calls());
+        return calls;
     }
 
     /** Starts the entry on a shard, by the rules of the release that wrote it. */
