@@ -72,3 +72,7 @@ new key 30-50 ns. Without it, 20 of 29 simulated clusters read the disk on a loo
 - That one pass over a whole entry would leave its rows in the processor's cache. A thousand payments' rows did not stay.
 - That the compiler would remove short-lived 128-bit records. It did, but only as long as it happened to inline them.
 - That a first answer could be compared with a replay as before. It lacks the entries' links, which are now left out of an entry's equality.
+
+## What came next
+
+[The rest of the mix](short-forms.md) made notices and reads flat too, and fetches debts, holds and parked notices ahead.
