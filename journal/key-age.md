@@ -87,6 +87,9 @@ had put the hold's release off, and the new leader's date was a little behind le
 second of ledger time, the later of the two now counts. Clocks that are wrongly set further back cannot be told from a jump that has ended, so the
 model is told when a run may do that.
 
+One seed in about 40,000 still captured 23 ms late. The leader's date is the median of its peers' last readings, and two answers that a cut had held up
+set it back by over a second. A reading now counts as agreeing with the node's own clock if the round trip can explain the difference.
+
 ## Facts under a key that was used again
 
 A fact that named an expired key went to whatever payment held the key now. A Stripe charge with no file even displaced the new

@@ -180,17 +180,18 @@ public final class Gossip {
         Contact contact = contact(node);
         if (contact.asked) return;
         contact.asked = true;
+        long askedNanos = loop.nanoTime();
         long version = maps.current().version();
         new Question.Ping(version).ask(network, node, TIMEOUT_MILLIS, Pong.class).whenComplete((pong, failure) -> {
-            if (failure == null) heard(node, contact, version, pong);
+            if (failure == null) heard(node, contact, version, pong, askedNanos);
             contact.answering = failure == null;
             contact.asked = false;
         });
     }
 
-    private void heard(int node, Contact contact, long announced, Pong pong) {
+    private void heard(int node, Contact contact, long announced, Pong pong, long askedNanos) {
         maps.heardOf(pong.clusterVersion());
-        clock.heard(node, pong.clockMicros());
+        clock.heard(node, pong.clockMicros(), loop.nanoTime() - askedNanos);
         contact.fitToLead = pong.fitToLead();
         contact.warm = pong.warm();
         contact.slowness = pong.slowness();

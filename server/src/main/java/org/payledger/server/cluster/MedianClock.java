@@ -19,7 +19,8 @@ public final class MedianClock {
     /** A reading of a node that is gone must not make a majority with a second wild clock later. */
     private static final long READING_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private record Reading(long micros, long heardNanos) {}
+    /** @param delayMicros how long it may have been on its way */
+    private record Reading(long micros, long delayMicros, long heardNanos) {}
 
     private final int self;
     private final LongSupplier wallMicros;
@@ -80,7 +81,9 @@ public final class MedianClock {
             if (node == self) {
                 times[known++] = own;
             } else if (reading != null && now - reading.heardNanos() < READING_LIFE_NANOS) {
-                times[known++] = reading.micros() + (now - reading.heardNanos()) / 1000;
+                long earliest = reading.micros() + (now - reading.heardNanos()) / 1000;
+                // An answer that was held up is no evidence that its sender's clock is behind.
+                times[known++] = earliest <= own && own <= earliest + reading.delayMicros() ? own : earliest;
             }
         }
         if (known < needed) return OptionalLong.empty();
@@ -89,7 +92,7 @@ public final class MedianClock {
         return OptionalLong.of(Math.abs(own - median) <= TOLERANCE_MICROS ? own : median);
     }
 
-    void heard(int node, long micros) {
-        readings.put(node, new Reading(micros, nanos.getAsLong()));
+    void heard(int node, long micros, long roundTripNanos) {
+        readings.put(node, new Reading(micros, roundTripNanos / 1000, nanos.getAsLong()));
     }
 }
