@@ -242,6 +242,11 @@ final class Journal {
         return notice.shard == shard && pending.has(notice.position, notice.stamp, notice.keyPrefix);
     }
 
+    /** See {@link PendingPayments#expectNotice}. */
+    boolean expectNotice(long position) {
+        return pending.expectNotice(position);
+    }
+
     private boolean findSequel(long position) {
         return store.find(Table.STATES, RowKeys.position(positionKey, position), positionKey.length, found);
     }

@@ -9,6 +9,7 @@ final class PendingPayments {
     private static final int MOST_POSITIONS = 1 << 18;
     private static final int GROWTH = 8;
     private static final long NONE = 0;
+    private static final long EXPECTED = 2;
 
     /** For each of the latest positions, the key's prefix and then the stamp of a payment's id. */
     private long[] cells = new long[2 * GROWTH];
@@ -35,7 +36,15 @@ final class PendingPayments {
     }
 
     boolean has(long position, int stamp, long keyPrefix) {
-        return covers(position) && cells[cellOf(position) + 1] == marked(stamp) && cells[cellOf(position)] == keyPrefix;
+        return covers(position) && (cells[cellOf(position) + 1] & ~EXPECTED) == marked(stamp)
+                && cells[cellOf(position)] == keyPrefix;
+    }
+
+    /** Notes that a notice is on its way to a payment that it has. Returns false for a second, which will not find it here. */
+    boolean expectNotice(long position) {
+        long cell = cells[cellOf(position) + 1];
+        cells[cellOf(position) + 1] = cell | EXPECTED;
+        return (cell & EXPECTED) == 0;
     }
 
     private boolean covers(long position) {
@@ -51,6 +60,6 @@ final class PendingPayments {
     }
 
     private static long marked(int stamp) {
-        return (long) stamp << 1 | 1;
+        return (long) stamp << 2 | 1;
     }
 }

@@ -46,7 +46,8 @@ public final class Prefetcher {
         this.debts = debts;
         this.holds = holds;
         owes = debts::anyIn;
-        pending = notice -> journal.isPending(notice) && notice.position > header.overduePosition;
+        pending = notice -> journal.isPending(notice) && notice.position > header.overduePosition
+                && journal.expectNotice(notice.position);
         idle = () -> header.parkedKeys == 0 && store.isResident(Table.DEADLINES) && store.isResident(Table.EXCEPTIONS)
                 && holds.isIdle() && overdue.isIdle();
         this.store = store;
@@ -73,7 +74,7 @@ public final class Prefetcher {
             unforeseen.forEach(command -> Frames.COMMANDS.write(frame, command));
             Shard copy = copies.apply(view);
             begin.accept(copy);
-            copy.apply(frame.take(), false);
+            copy.apply(Frames.finish(frame, missing.stamp()), false);
             copy.end();
         };
     }

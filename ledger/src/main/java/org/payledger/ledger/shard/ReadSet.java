@@ -46,8 +46,9 @@ final class ReadSet {
      *
      * @param commands those whose reads could not all be named from memory
      * @param rehearsed those that are known to need a rehearsal
+     * @param stamp the latest of the frames' clocks, which decides what has expired
      */
-    record Missing(List<NamedRows.Row> rows, List<Command> commands, List<Command> rehearsed) {}
+    record Missing(List<NamedRows.Row> rows, List<Command> commands, List<Command> rehearsed, long stamp) {}
 
     private final StoreReader store;
     private final NamedRows rows;
@@ -90,9 +91,10 @@ final class ReadSet {
         holdersDebits.clear();
         unnamed.clear();
         rehearsed.clear();
+        long stamp = 0;
         for (int i = 0; i < frames.size(); i++) {
             Decoder in = frames.get(i);
-            Frames.open(in);
+            stamp = Math.max(stamp, Frames.open(in));
             while (in.hasMore()) {
                 if (keyed.read(in)) {
                     add(keyed);
@@ -106,7 +108,7 @@ final class ReadSet {
         List<NamedRows.Row> cold = rows.prefetch();
         return cold.isEmpty() && unnamed.isEmpty() && rehearsed.isEmpty()
                 ? null
-                : new Missing(cold, List.copyOf(unnamed), List.copyOf(rehearsed));
+                : new Missing(cold, List.copyOf(unnamed), List.copyOf(rehearsed), stamp);
     }
 
     /** Reads what is missing. Returns the commands whose reads only applying them can tell. */
