@@ -75,6 +75,11 @@ public final class Raft {
         return voice().trust();
     }
 
+    /** Whether a restart would find the replica marked as damaged. The mark goes a moment after it becomes sure. */
+    public boolean isMarkedDamaged() {
+        return syncedState.damaged();
+    }
+
     /** The node that is thought to lead, or {@link #NOBODY}. */
     public int leader() {
         return role instanceof Follower follower ? follower.leader : role instanceof Leader ? self : NOBODY;

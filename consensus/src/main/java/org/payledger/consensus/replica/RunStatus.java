@@ -35,9 +35,10 @@ final class RunStatus {
         List<Integer> voters = raft.log().membersAt(applied).voters();
         Leader leader = raft.leadership();
         ReplicaStatus.Phase phase;
-        if (leader != null && leader.isServing() && applied >= leader.firstIndex()) {
+        if (leader != null && leader.isServing() && !raft.isMarkedDamaged() && applied >= leader.firstIndex()) {
             phase = ReplicaStatus.Phase.LEADING;
-        } else if (raft.trust() != Trust.SURE || !raft.log().members().voters().contains(self)) {
+        } else if (raft.trust() != Trust.SURE || raft.isMarkedDamaged()
+                || !raft.log().members().voters().contains(self)) {
             phase = ReplicaStatus.Phase.REJOINING;
         } else if (raft.leader() == Raft.NOBODY || !voters.contains(self) || now - caughtUpAt >= LAG_NANOS) {
             phase = ReplicaStatus.Phase.CATCHING_UP;
@@ -54,7 +55,7 @@ final class RunStatus {
     }
 
     private String whyRejoining() {
-        if (raft.trust() == Trust.SURE) return "it is not yet a member";
+        if (raft.trust() == Trust.SURE && !raft.isMarkedDamaged()) return "it is not yet a member";
         if (raft.leader() != Raft.NOBODY) return "it is catching up, and counts for no majority until then";
         List<Integer> silent = raft.silent();
         String waits = silent.isEmpty()

@@ -157,12 +157,21 @@ final class ShardReconciler {
             case Step.Add(int other) -> replica.addMember(other);
             case Step.Remove(int other) -> replica.removeMember(other);
             case Step.HandOver _ -> DONE;
-            case Step.Publish(Placement to) -> node.register()
+            case Step.Publish(Placement to) -> dismissLearners(from, to).thenCompose(_ -> node.register()
                     .change(map -> map.placements().get(shard).equals(from) && next(map).equals(Optional.of(step))
                             ? map.with(shard, to)
-                            : map)
+                            : map))
                     .thenCompose(_ -> DONE);
         };
+    }
+
+    /** A node deletes its replica once the map drops it, and an even number of voters may need its vote as a learner. */
+    private CompletableFuture<Void> dismissLearners(Placement from, Placement to) {
+        CompletableFuture<Void> done = DONE;
+        for (int other : from.holders()) {
+            if (!to.holders().contains(other)) done = done.thenCompose(_ -> replica.removeMember(other));
+        }
+        return done;
     }
 
     private CompletableFuture<?> reportSilentNode() {

@@ -9,6 +9,7 @@ import java.util.ConcurrentModificationException;
 import java.util.EnumSet;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -91,7 +92,8 @@ final class Diary implements AutoCloseable {
     }
 
     private static boolean isBug(Throwable thrown) {
-        return thrown instanceof NullPointerException || thrown instanceof IllegalStateException
+        return thrown instanceof NullPointerException
+                || (thrown instanceof IllegalStateException && !(thrown instanceof CancellationException))
                 || thrown instanceof IllegalArgumentException || thrown instanceof IndexOutOfBoundsException
                 || thrown instanceof ClassCastException || thrown instanceof ArithmeticException
                 || thrown instanceof NoSuchElementException || thrown instanceof ConcurrentModificationException;

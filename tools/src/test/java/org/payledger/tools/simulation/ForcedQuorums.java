@@ -118,10 +118,14 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         return IntStream.range(0, cluster.map().placements().size());
     }
 
-    /** The shards that have a running replica and no leader. */
+    /** The shards that have no leader, and a replica that runs or may be starting. */
     private List<Integer> leaderless() {
         return shards().filter(shard -> cluster.leadersOf(shard).isEmpty()
-                && cluster.running().stream().anyMatch(node -> node.status(shard) != null)).boxed().toList();
+                && cluster.ids().stream()
+                        .anyMatch(id -> cluster.up(id) == null
+                                ? cluster.machine(id).process() != null
+                                : cluster.status(id, shard).isPresent()))
+                .boxed().toList();
     }
 
     private boolean survives(int shard, ClusterMap map, List<Integer> doomed) {

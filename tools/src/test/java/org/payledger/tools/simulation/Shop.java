@@ -92,7 +92,8 @@ final class Shop {
                 case Outcome.Unknown<String> unknown when unknown.lastProblem().code()
                         .equals("idempotency_key_reused") ->
                     callers.send(new ReadKey(keys.getLast()), found -> {
-                        if (found.code().equals("payment_not_found")) again.run();
+                        // After a loss, the key may stay claimed for a request that nobody sends again.
+                        if (found.code().equals("payment_not_found") && !ledger.hasLostWrites()) again.run();
                         else
                             end.accept(found.succeeded() ? found.as(Created.class).id() : null);
                     });
