@@ -13,7 +13,12 @@ after 10 s of warm-up. The new figures include the new client.
 
 | the generator's CPU for a payment, µs | before | after |
 |---|---|---|
-TABLE
+| The mix at 15,000 a second, single requests | 111, 108, 128 | 77, 87, 87 |
+| The mix at 30,000 through the client | 47, 52, 47 | 36, 38, 39 |
+| Batched with minimal answers, at 120,000 | 3.4, 3.1, 3.8 | 2.7, 2.5, 2.9 |
+
+The old generator was behind its schedule in most of the mix's runs, which flatters it, since a thread that never sleeps is cheaper.
+The new one was not: flat out on the shared machine, it took 23 to 25 µs through the client.
 
 What changed, by its share of a profile. We did not time the changes one by one.
 
@@ -26,7 +31,7 @@ What changed, by its share of a profile. We did not time the changes one by one.
 - **What waits for its notification** was eight objects, which the collector copied. It is now three.
 
 **The floor for single requests is the kernel.** A write to a loopback socket runs the receiver's TCP and wakes its thread, and
-took 11 to 12 µs on these machines. A read took 3. A payment of the mix has 2.8 of each, so 35 µs is less than its system calls
+took about 11 µs on these machines. A read took 3. A payment of the mix has 2.8 of each, so 35 µs is less than its system calls
 alone. Fewer packets would be another workload, which `--pipeline` and `--client` already offer.
 
 The parallel collector was 10 to 20% cheaper than ZGC in single runs. We kept ZGC, since a generator's pause is counted as the
@@ -53,7 +58,8 @@ One thread made 200,000 calls a second in the mix's proportions, to a stand-in n
 | The caller wakes a writer, and the reader wakes a worker | A quiet stream's caller writes. The reader completes the calls |
 | Jackson's binding both ways | Payments, notifications and accounts are written by hand, and read from Jackson's tokens |
 
-At 300 payments of the mix a second, the median through the client fell from 4.7 to 3.4 ms LIGHT.
+At 300 payments of the mix a second, the median through the client was 4.7, 3.4 and 4.0 ms before, and 3.4, 3.0 and 3.9 after.
+Those overlap, so it shows only that nothing was added.
 
 Of what is left, 30% is Jackson's parser, 17% the kernel, about 15% the cache misses of a call that three threads touch, and 6% the
 notifications' signatures. A parser of our own would get close to 3 µs. We judged that it is not worth having one in a client that
@@ -66,6 +72,21 @@ successor and then complete the calls. That keeps the wake-up off an answer's pa
 second the generator took 58 µs, with 42% in the kernel, since a node answers in many small packets and each cost two
 wake-ups. So a busy stream reads at intervals of half a packet gap, and keeps its reader unless the callbacks take over 2 ms.
 The writer, which is awake anyway, notices that. With the hand-written readers, this gave 47 µs.
+
+## Commands and lists
+
+`tools/drills/other-calls.sh` times every other call. The worst was that any command took 1.3 to 1.5 s.
+
+| cause | cure | a command then took, on the shared machine |
+|---|---|---|
+| | | 1.5-1.7 s |
+| The JVM waits 300 ms at its exit for a thread in a system call. The HTTP client loaded TLS even for plain URLs | Interrupt that thread, and load TLS only if a URL has it | 0.8-0.9 s, with only the quick compiler |
+| Loading 5,500 classes | [An archive of them](warming-up.md#an-archive-of-classes) | 0.5-0.7 s |
+
+A list now fetches its next page while the caller reads this one, and a table is written in blocks. Together they took `payments` for 167,000 rows from
+7.2-7.4 to 5.1-5.3 s. A caller that does nothing with its rows gains nothing. An export formatted its rows under one lock, and every page's tree was copied once.
+Without those, two million entries took 7.5-7.7 s, against 8.4-8.6. I had expected half, since the lock was held for half of the time, but each
+partition is still read, parsed and formatted by one thread.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@ package org.payledger.tools.export;
 import java.io.IOException;
 import java.util.List;
 
-/** Where an export's rows go. For one thread at a time. */
+/** Where an export's rows go. */
 interface Sink {
     /** Several threads may call this at once, and the rows of one call stay together. */
     void write(List<? extends Row> rows) throws IOException;
