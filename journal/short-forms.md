@@ -59,7 +59,10 @@ With nothing in memory when an entry begins, `PrefetchTest` had 75 reads that we
 | Parked notices | The order is rehearsed if its key has any |
 | Matters for an operator | Their keys are hashes of their words. If that table is not resident, every notice but a plain success is rehearsed |
 
-With `-Dsimulation.noColdReads`, 3 of 40 whole-node seeds still fail. Each read a claim, a result or a state that the entry had named. The likely cause,
+That held for its 20 seeds, until the workload changed. 400 seeds then found 8 reads where one command of an entry led another, as by parking a notice for the
+next. An entry of up to 4 KB is now rehearsed whole, if at all, and those 400 have none. A larger one can still have such a read.
+
+With `-Dsimulation.noColdReads`, 3 of 40 whole-node seeds failed before that, and 1 of 80 others after. Each read a claim, a result or a state. The likely cause,
 which was not confirmed, is a flush between naming and reading. The first of these tables says that all this costs a plain payment nothing.
 
 ## What gained little or nothing

@@ -11,6 +11,7 @@ public final class Decoder {
     private static final @Nullable String[] CODES = new String[1 << 15];
 
     private byte[] bytes;
+    private int start;
     private int at;
     private int end;
     private int needed;
@@ -21,6 +22,7 @@ public final class Decoder {
 
     public Decoder(byte[] bytes, int from, int length) {
         this.bytes = bytes;
+        start = from;
         at = from;
         end = from + length;
     }
@@ -28,10 +30,21 @@ public final class Decoder {
     /** Starts again, on a part of an array. */
     public Decoder reset(byte[] source, int from, int length) {
         bytes = source;
+        start = from;
         at = from;
         end = from + length;
         needed = 0;
         return this;
+    }
+
+    /** Goes back to its first byte. */
+    public Decoder restart() {
+        return reset(bytes, start, length());
+    }
+
+    /** How many bytes it had at first. */
+    public int length() {
+        return end - start;
     }
 
     public byte[] array() {

@@ -22,6 +22,8 @@ import org.payledger.ledger.store.Table;
  * on any of this.
  */
 public final class Prefetcher {
+    private static final int SMALL_ENTRY_BYTES = 4 << 10;
+
     private final Shard shard;
     private final StoreReader store;
     private final GuardedStore guard;
@@ -56,6 +58,7 @@ public final class Prefetcher {
     /**
      * Tells the store what a log entry's frames will read.
      *
+     * @param frames which it keeps, so the caller must read them with other decoders
      * @param begin starts the entry on a shard
      * @return the reads that another thread should make first, or null if applying the entry needs no disk
      */
@@ -69,12 +72,16 @@ public final class Prefetcher {
         return view -> {
             List<Command> unforeseen = new ReadSet(view, fixed, true).fetch(missing);
             if (unforeseen.isEmpty()) return;
-            Encoder frame = new Encoder(256);
-            Frames.start(frame);
-            unforeseen.forEach(command -> Frames.COMMANDS.write(frame, command));
             Shard copy = copies.apply(view);
             begin.accept(copy);
-            copy.apply(Frames.finish(frame, missing.stamp()), false);
+            if (isSmall(frames)) {
+                frames.forEach(frame -> copy.apply(frame.restart(), false, Resends.NO_ID));
+            } else {
+                Encoder frame = new Encoder(256);
+                Frames.start(frame);
+                unforeseen.forEach(command -> Frames.COMMANDS.write(frame, command));
+                copy.apply(Frames.finish(frame, missing.stamp()), false);
+            }
             copy.end();
         };
     }
@@ -95,6 +102,11 @@ public final class Prefetcher {
         } finally {
             guard.guarded = false;
         }
+    }
+
+    /** Such an entry is rehearsed whole, which also finds where one of its commands leads another. */
+    private static boolean isSmall(List<Decoder> frames) {
+        return frames.stream().mapToInt(Decoder::length).sum() <= SMALL_ENTRY_BYTES;
     }
 
     private Outlook outlook() {
