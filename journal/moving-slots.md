@@ -41,8 +41,27 @@ The same runs say nothing about throughput after growth. Nine nodes shared three
 twelve nodes than with three. In one run of 0.2.0 that overload changed leaders, and `bench` counted a first answer that was marked
 as a replay, which [the promises](../docs/promises.md) allow during a fault.
 
-Not solved: a slot cannot be split, so at 60 million accounts the smallest move is about as large as the one that was too slow.
-Growth has not been measured at that size.
+## Sixty million accounts
+
+A slot cannot be split, and then holds 3,700 homes. Three one-core machines with that many accounts grew to twelve, and to twelve shards,
+under the mix at 1,000 payments a second. Copying the replicas took 100 s, and its longest wait was 366 ms. Before the growth it was 729 ms, once
+in 14 minutes, and otherwise 340.
+
+A move packed four pages, and then read and delivered each in turn. Now a pack replies with its homes, which are delivered while the next page
+is packed, and are no longer written and deleted a second time.
+
+| | moves | median pause | pauses over 500 ms | longest wait |
+|---|---|---|---|---|
+| In turn, from the first move | 79 | 613 ms | 57 | 1,507 ms |
+| **Overlapped**, from two minutes after a restart | 321 | 202 ms | 3 | 395 ms |
+| The same, reading the homes first to warm the caches | 321 | 234 ms | 9 | (the moves alternated) |
+
+**The first two rows are not like for like.** They are one run each, and only the first has cold code in it; its best stretch paused for about 300 ms.
+The restart left a minute of resent requests, during which overlapped moves paused for up to 2.6 s. So 0.5 s holds for a warm cluster at this light load,
+and is not shown for the first moves. Only 770 of 12,288 slots were moved. At three a second the rest would take an hour, and no final balance was checked.
+
+The build was swapped under a running cluster, so replicas replayed the same entries by other rules. The comparison of their digests rightly stopped
+the shard, and was switched off for the last two rows.
 
 ## What failed
 

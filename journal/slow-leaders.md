@@ -29,7 +29,8 @@ and the full ones were mostly the leaders that got most packets: 2,500-3,000 a s
 A leader moves the goal to another replica if that lowers the heavier burden by a fifth. The figure is a median over 15 s, and does not
 depend on the role, so a move cannot cause the next. The choice is kept in the map, where every node's first guess of a leader comes from.
 
-It moves leadership off hardware that is slower. **It does nothing for a machine that is only busy**, and little for the set above.
+It moves leadership off hardware that is slower. **It does nothing for a machine that is only busy**, and little for the set above. On 96 such machines,
+4 of 32 leaders asked to move in one run. What that gained was not measured.
 
 ## Even placement
 

@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,14 +46,15 @@ final class SlotMover {
      * quorum has lost its beginning, and then the target must not be told that it has everything.
      */
     CompletableFuture<Boolean> finish(Move move) {
-        return acceptance(move).thenCompose(accept -> then(copy(move, cursor -> new Query.Claims(move, cursor), false),
-                () -> then(handOver(move, accept), () -> repeat(move, _ -> new Command.EndMove(move)))));
+        return acceptance(move).thenCompose(accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
+                () -> then(handOver(move, accept),
+                        () -> pages(_ -> calls.write(move.source(), new Command.EndMove(move))))));
     }
 
     /** Gives the target what it has lost of a move that has ended. The source only answers queries. */
     CompletableFuture<Boolean> sendAgain(Move move) {
-        return acceptance(move).thenCompose(accept -> then(copy(move, cursor -> new Query.Claims(move, cursor), false),
-                () -> then(copy(move, cursor -> new Query.FormerHomes(move, cursor), false),
+        return acceptance(move).thenCompose(accept -> then(copy(move, cursor -> new Query.Claims(move, cursor)),
+                () -> then(copy(move, cursor -> new Query.FormerHomes(move, cursor)),
                         () -> deliver(move, accept).thenApply(_ -> true))));
     }
 
@@ -72,12 +74,22 @@ final class SlotMover {
 
     private CompletableFuture<Boolean> handOver(Move move, Command.Accept accept) {
         long start = calls.clock();
-        return then(repeat(move, cursor -> new Command.Pack(move, cursor)),
-                () -> then(copy(move, cursor -> new Query.Packed(move, cursor), true),
-                        () -> deliver(move, accept).thenApply(_ -> {
-                            pausedMicros += calls.clock() - start;
-                            return true;
-                        })));
+        List<CompletableFuture<Reply>> deliveries = new ArrayList<>();
+        // The slots are paused from here on, so no page waits for the one before it to arrive.
+        Function<Reply, Reply> forward = reply -> {
+            if (!(reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next))) return reply;
+            pausedRows += parcels.size();
+            if (!parcels.isEmpty()) deliveries.add(deliver(move, new Command.Unpack(move, parcels)));
+            return progress(next);
+        };
+        return then(pages(cursor -> calls.write(move.source(), new Command.Pack(move, cursor)).thenApply(forward)),
+                () -> then(
+                        pages(cursor -> calls.read(move.source(), new Query.Packed(move, cursor)).thenApply(forward)),
+                        () -> Futures.all(deliveries, delivery -> delivery).thenCompose(_ -> deliver(move, accept))
+                                .thenApply(_ -> {
+                                    pausedMicros += calls.clock() - start;
+                                    return true;
+                                })));
     }
 
     /** Each step gives whether the move was still under way at its end. */
@@ -86,14 +98,15 @@ final class SlotMover {
         return step.thenCompose(underWay -> underWay ? next.get() : completedFuture(false));
     }
 
-    private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query, boolean paused) {
+    private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
         return pages(cursor -> calls.read(move.source(), query.apply(cursor)).thenCompose(
                 reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
-                        ? deliver(move, new Command.Unpack(move, parcels)).thenApply(_ -> {
-                            if (paused) pausedRows += parcels.size();
-                            return next.length == 0 ? Reply.OK : new Reply.More(next);
-                        })
+                        ? deliver(move, new Command.Unpack(move, parcels)).thenApply(_ -> progress(next))
                         : completedFuture(reply)));
+    }
+
+    private static Reply progress(byte[] next) {
+        return next.length == 0 ? Reply.OK : new Reply.More(next);
     }
 
     private CompletableFuture<Reply> deliver(Move move, Command command) {
@@ -105,10 +118,6 @@ final class SlotMover {
             throw new Unavailable("the move waits for an earlier one, or for the mending of a forced quorum", false);
         }
         return reply;
-    }
-
-    private CompletableFuture<Boolean> repeat(Move move, Function<byte[], Command> command) {
-        return pages(cursor -> calls.write(move.source(), command.apply(cursor)));
     }
 
     private static CompletableFuture<Boolean> pages(Function<byte[], CompletableFuture<Reply>> page) {

@@ -28,6 +28,7 @@ import org.payledger.ledger.store.Table;
  */
 final class Moves {
     private static final int ROWS_PER_STEP = 1000;
+    private static final int LINKS_PER_STEP = 5000;
     private static final long PATIENCE_MICROS = 3_000_000;
 
     private final Rows<Parcel> packed;
@@ -170,6 +171,7 @@ final class Moves {
         return Reply.OK;
     }
 
+    /** Replies with the homes, so that the target can take one page while the source packs the next. */
     Reply pack(Move move, byte[] cursor) {
         if (territory.owns(move.from())) {
             // The slots may not leave without their lost claims.
@@ -178,18 +180,29 @@ final class Moves {
         }
         book.save();
         Rows.Page<AccountRow> page = page(book.rows, move, cursor);
+        if (header.follows(RuleVersion.V0_4)) return packHomes(page);
         for (Rows.Row<AccountRow> row : page.rows()) {
             Account account = book.get(RowKeys.accountOf(row.key()));
-            byte[] former = RowKeys.concat(RowKeys.FORMER_HOMES, row.key());
-            Parcel home = account.isHome()
-                    ? demote(account)
-                    : header.follows(RuleVersion.V0_4) ? packed.get(former) : null;
-            if (home == null) continue;
-            keep('h', row.key(), home);
-            // Only this could tell the account's credit limit and debt again, if the target lost them.
-            if (header.follows(RuleVersion.V0_4)) packed.put(former, home);
+            if (account.isHome()) keep('h', row.key(), demote(account));
         }
         return page.next().length == 0 ? Reply.OK : new Reply.More(page.next());
+    }
+
+    /** Each home is kept for good, since only that could tell its credit limit and debt again if the target lost them. */
+    private Reply packHomes(Rows.Page<AccountRow> page) {
+        List<Parcel> homes = new ArrayList<>();
+        int links = 0;
+        for (Rows.Row<AccountRow> row : page.rows()) {
+            if (links >= LINKS_PER_STEP) return new Reply.Parcels(homes, row.key());
+            Account account = book.get(RowKeys.accountOf(row.key()));
+            byte[] former = RowKeys.concat(RowKeys.FORMER_HOMES, row.key());
+            boolean isHome = account.isHome();
+            if (!((isHome ? demote(account) : packed.get(former)) instanceof Parcel.OfHome home)) continue;
+            if (isHome) packed.put(former, home);
+            homes.add(home);
+            links += home.links().size();
+        }
+        return new Reply.Parcels(homes, page.next());
     }
 
     /** A source that still serves the slots has lost what it packed. */
