@@ -17,8 +17,8 @@ import tools.jackson.databind.JsonNode;
  * Keeps as many streams open as the calls can fill packets for, and gives each call to one. That is three for a quiet
  * client, and one for each node for a busy one. A client that has been idle for a while has none.
  *
- * <p>Where most nodes lead no shard, they have the time to read calls, and the leaders have none. A client with enough
- * calls then looks for those <em>followers</em>, keeps streams to them alone, and sends each call to one of its own shard.
+ * <p>Where most nodes lead no shard, they have the time to read calls, and the leaders have none. A busy client
+ * then looks for those <em>followers</em>, keeps streams to them alone, and sends a call to one of its own shard if it can.
  * It stops if they fall behind, so that all nodes share the work.
  */
 final class Streams {
@@ -33,9 +33,9 @@ final class Streams {
     private static final int LOAD_FOR_NODE = 512;
     /** One thread of a node reads a stream, so at this rate a node gets another. */
     private static final int RATE_FOR_THREAD = 40_000;
-    /** Calls a second for each follower that earn streams to them all, which is six to a packet. */
-    private static final int RATE_FOR_FOLLOWER = 750;
-    /** How long a client keeps to the followers, or to all nodes, after the reason has passed. */
+    /** Calls a second that earn a stream to one more follower, which is eight to a packet. */
+    private static final int RATE_FOR_FOLLOWER = 1_000;
+    /** How long a client goes on using all nodes after the reason has passed, and waits to ask a node again. */
     private static final long STEADY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_SCOUTS = 4;
     private static final int TICKS_IN_RATE = 16;
@@ -87,7 +87,8 @@ final class Streams {
     /** The streams that the calls have earned. It rises at once, and falls over some seconds. */
     private double demand;
     private int shards;
-    private long followersUntilNanos = tickNanos;
+    /** Likewise the streams to followers, which count once they are more than a quiet client has. */
+    private double followerDemand;
     private long allNodesUntilNanos = tickNanos;
 
     Streams(Transport transport, List<URI> nodes, String authorization) {
@@ -187,10 +188,8 @@ final class Streams {
             shards = stream.routes().path("shards").intValue(shards);
         }
         int followers = nodes - shards;
-        if (nodes == urls && shards > 0 && followers > shards && followers <= MOST
-                && rate >= RATE_FOR_FOLLOWER * followers && rate < RATE_FOR_THREAD * followers) {
-            followersUntilNanos = nowNanos + STEADY_NANOS;
-        }
+        boolean mayChoose = nodes == urls && shards > 0 && followers > shards && rate < RATE_FOR_THREAD * followers;
+        followerDemand = mayChoose ? Math.max(rate / RATE_FOR_FOLLOWER, DEMAND_KEPT_IN_TICK * followerDemand) : 0;
         if (load > LOAD_FOR_NODE * nodes) allNodesUntilNanos = nowNanos + STEADY_NANOS;
         if (made > 0 || load > 0) calledNanos = nowNanos;
         double earned = Math.max(Math.min(nodes, Math.max(rate / RATE_FOR_NODE, (double) load / LOAD_FOR_NODE)),
@@ -210,12 +209,14 @@ final class Streams {
         // A second stream to a node is no stand-in for one to a node that is down.
         int reach = Math.max(wanted, urls);
         long nowNanos = System.nanoTime();
-        boolean toFollowers = nowNanos - followersUntilNanos < 0 && nowNanos - allNodesUntilNanos >= 0;
-        boolean seeking = toFollowers && destinations.followers() < urls - shards;
+        int followersWanted = (int) Math.min(Math.min(MOST, urls - shards), Math.ceil(followerDemand));
+        int followers = 0;
+        boolean toFollowers = followerDemand > FEWEST && nowNanos - allNodesUntilNanos >= 0;
+        boolean seeking = toFollowers && destinations.followers() < followersWanted;
         int scouts = 0;
         for (int i = 0; i < lanes.size(); i++) {
             Lane lane = lanes.get(i);
-            boolean keep = (toFollowers && lane.follows())
+            boolean keep = (toFollowers && lane.follows() && followers < followersWanted)
                     || ((seeking || !toFollowers) && i < reach && well < wanted && kept < 2 * wanted);
             boolean scout = seeking && !keep && i < urls && maySendScout(lane, scouts, nowNanos);
             Stream stream = tend(lane, keep || scout);
@@ -223,6 +224,7 @@ final class Streams {
             if (stream == null || !keep || (lane.doubted && !stream.hasOpened())) continue;
             kept++;
             if (!stream.isSilent()) well++;
+            if (!stream.isSilent() && lane.follows()) followers++;
             if (stream.hasOpened()) open.add(stream);
         }
         boolean first = destinations.streams().isEmpty() && !open.isEmpty();
