@@ -45,6 +45,18 @@ its loops in half, and a loop that only serves callers takes longer turns.
 On three four-core machines, flat out, four shared loops took 215,000 payments a second and six divided ones 208,000. That is no
 difference, so smaller nodes still share.
 
+Once HTTP, the store and the generator had become cheaper, the same machine gave these, one run each with 200,000 customers:
+
+| | 25,000 a second: p50, p99 | 100,000 | 130,000 | batched, flat out |
+|---|---|---|---|---|
+| 3 shards, callers' turns of 1.2 ms | 7.8, 17 | 15, 42 | 29, 119 | 494,000 |
+| **3 shards, every loopback cost a third of that** | **4.8, 12** | **14, 48** | **26, 101** | |
+| 6 shards | 8.4, 18 | 23, 165 | took 126,000 | 721,000 |
+| 1 shard | 5.6, 56 | took 86,000 | took 62,000 | 361,000 |
+
+The shorter turns were kept. Three shards stay the default of `up`: six would raise the batched rate by half, and cost the mix, which is
+the main job. With 200,000 payments in flight and not 48,000, three shards took 708,000, with their loops 80% busy.
+
 ### Sending frames through the replica's loop
 
 A gateway could hand each frame to the local loop of its shard, which already writes to that leader, so that callers' loops write to no
@@ -62,8 +74,25 @@ pairs of six, since it loads the loops that are hardest to add to. The rate matt
 The young generation is now at most 512 MB. The two changes of the last row were not tried apart. Our reading is that a virtual machine
 pays dearly for each page that it first touches, and that a large young generation keeps finding new ones.
 
+With the memtables outside the heap, pauses at the top rate still had a median of 12 ms, of which the work itself was 2 to 6. The rest seems
+to be the collector's threads waiting for cores. Three collector threads, a young generation of 2 GB, and generational Shenandoah were each
+tried once at 100,000 to 150,000 a second. The host's own noise, from 5 to 142 core-seconds of waiting in a run, was larger than any
+difference between them, so nothing more was changed.
+
+On separate four-core machines, the default was a young generation of 1 GB. Its pauses were 50-195 ms, and 9-62 ms once the memtables had
+left the heap. With 128 MB most were 5 ms, so the launcher now sizes it for G1 as it did for the serial collector. ZGC with a 1 GB heap
+had a p99 of 41-87 ms over four steps there, against G1's 44-286, in one run each. That deserves a proper trial.
+
+## What is left
+
+At 120,000 payments a second, 45% of the nodes' CPU is in the calls that read, write and poll sockets, and the generator pays about as much
+again for the same packets. A write over loopback costs 10-14 µs on this machine, and the mix needs 2.8 of them in each direction. So nodes
+and generator together could not reach 300,000 even if their own code were free. Applying entries and answering reads is 18%.
+
 ## Wrong guesses
 
 - I expected the fixed cost of a frame (futures, timers, codecs) to be the regression. It was about 6% of the profile.
 - Three entries in flight, not one, again gave nothing.
 - I tried to measure beside other work by raising the nodes' priority. The figures were useless: one setting ranged from 12 to 846 ms.
+- On three one-core machines at 25,000 batched payments a second, I blamed the tail on turns that were too short. Seven settings of the
+  budget, switched every 8 s in one run, gave medians of 57 to 98 ms, and the default was the best. Java used 35-40% of each core.
