@@ -97,6 +97,11 @@ public final class Download {
         return root;
     }
 
+    /** Has the next attempt check a file again, since the damage that was found in it may be this disk's. */
+    public void distrust(StoredFile file) {
+        checked.remove(file);
+    }
+
     /** Makes the copy the latest checkpoint. */
     public void commit(Manifest manifest) throws IOException {
         checkpoints.commit(staged, manifest);

@@ -123,7 +123,11 @@ final class CheckpointCopy {
             install();
         } else {
             StoredFile file = manifest.files().get(number);
-            jobs.offload(Loop.Workers.BACKGROUND, () -> checkpointer.machineAccepts(download.files(), file), sound -> {
+            jobs.offload(Loop.Workers.BACKGROUND, () -> {
+                boolean accepted = checkpointer.machineAccepts(download.files(), file);
+                if (!accepted) download.distrust(file);
+                return accepted;
+            }, sound -> {
                 if (sound) inspect(number + 1);
                 else
                     when(ask(Request.Part.SUSPECT, number, 0, 0), _ -> giveUp(file.name() + " is damaged"));

@@ -33,9 +33,9 @@ final class NameJournal {
         List<Inode.Directory> needed = new ArrayList<>(List.of(directory));
         List<List<Edit>> due = new ArrayList<>();
         for (int i = pending.size() - 1; i >= 0; i--) {
-            if (!touches(pending.get(i), needed)) continue;
+            if (!touches(pending.get(i), needed) && !(reorders && sharesAName(pending.get(i), due))) continue;
             for (Edit edit : pending.get(i)) {
-                if (!needed.contains(edit.directory())) needed.add(edit.directory());
+                if (!reorders && !needed.contains(edit.directory())) needed.add(edit.directory());
             }
             due.add(pending.remove(i));
         }
@@ -81,6 +81,17 @@ final class NameJournal {
     private static boolean touches(List<Edit> change, List<Inode.Directory> directories) {
         for (Edit edit : change) {
             if (directories.contains(edit.directory())) return true;
+        }
+        return false;
+    }
+
+    private static boolean sharesAName(List<Edit> change, List<List<Edit>> others) {
+        for (List<Edit> other : others) {
+            for (Edit theirs : other) {
+                for (Edit edit : change) {
+                    if (edit.directory().equals(theirs.directory()) && edit.name().equals(theirs.name())) return true;
+                }
+            }
         }
         return false;
     }

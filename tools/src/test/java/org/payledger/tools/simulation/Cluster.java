@@ -125,8 +125,13 @@ final class Cluster {
 
     /** Gives a stopped node a new, sound disk with nothing but its configuration. */
     void erase(int id) {
+        machine(id).disk().erase();
+        configure(id);
+    }
+
+    /** Gives a stopped node its own configuration, on a disk that works. */
+    void configure(int id) {
         SimulatedDisk disk = machine(id).disk();
-        disk.erase();
         disk.remount();
         disk.setFull(false);
         disk.failReads(() -> false);

@@ -155,6 +155,7 @@ final class DiskAccidents {
     private Runnable clone(int id, int other) {
         foreign.add(id);
         stopped(id).disk().restore(cluster.machine(other).disk().snapshot());
+        cluster.configure(id);
         cluster.start(id);
         return () -> {
             foreign.remove(id);

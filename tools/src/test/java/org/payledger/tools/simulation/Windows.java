@@ -2,7 +2,9 @@ package org.payledger.tools.simulation;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.disk.Change;
@@ -13,13 +15,14 @@ import org.payledger.simulator.disk.Change;
  * the rarer a window has been, the likelier it is to be looked at.
  */
 final class Windows {
-    /** A seed that kills does so at one in this many of the windows that end in a sync. */
+    /** A seed that kills does so once at one in this many of the windows that end in a sync. */
     private static final int AIM_ONE_IN = 4;
     private static final int MOST_KILLS = 12;
 
     private final Cluster cluster;
     private final RandomGenerator random;
     private final Map<Long, Integer> seen = new HashMap<>();
+    private final Set<Long> killedAt = new HashSet<>();
     private final long salt;
     private int killsLeft;
     private long lastNanos;
@@ -56,7 +59,8 @@ final class Windows {
         int times = seen.merge(window, 1, Integer::sum);
         if (random.nextInt(times) == 0 && random.nextInt(times) < 2) cluster.invariants.probe(machine, text);
         boolean aimed = Long.remainderUnsigned((window * salt) >>> 32, AIM_ONE_IN) == 0;
-        if (change == Change.SYNC && killsLeft > 0 && aimed && random.nextInt(2 * times) == 0) kill(machine, text);
+        if (change == Change.SYNC && killsLeft > 0 && aimed && random.nextInt(3) == 0 && killedAt.add(window))
+            kill(machine, text);
     }
 
     /** The next process finds what was not synced, and must not take it for durable. */
