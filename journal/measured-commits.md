@@ -11,4 +11,5 @@ The manual gives each figure with its method. These are the commits that were me
 | [Growing from 3 to 12 nodes](../docs/cluster.md) | e09a8f1 to c33a8e6 |
 | [An idle cluster of twelve](../docs/cluster.md) | c33a8e6 |
 | [The simulated processor at 25,000 payments a second](../docs/processor.md) | b67b5a1 |
+| [A month of payments](../docs/storage.md#a-month-of-payments) | loaded at fdb0ab9, measured at b8a9c7b |
 | [Reconciling](../docs/reconciliation.md) | 4f975a8 |

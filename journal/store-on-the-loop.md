@@ -50,7 +50,7 @@ one core of a busy 32-core EPYC, background work included. The trial's own work 
 that are loaded a millisecond early are gone again, though they would fit in the second-level cache.
 
 What is left, at 28be57d: flushes and merges about 30%, reads 20%, compression and the JVM 11%, writes 5%. Nearly all of it is cache misses and the kernel's copies. The next step is a dense
-table of accounts that changes in place. It was not built: the audit holds a view at all times, so every row would still need its old version. Memtables stay on the
+table of accounts that changes in place. It was built [later](resident-tables.md), and not here: the audit holds a view at all times, so every row would still need its old version. Memtables stay on the
 heap, in recycled chunks, and the collector took 1-3 ns a payment in the trial.
 
 ## Memory for keys
