@@ -114,6 +114,8 @@ path. The trial had no tree of collectors, which would save its messages and add
 **So a read still waits for the slowest of its shards.** That costs about a fifth over a payment's p99, on machines where a customer's read from
 one shard has a p99 of 90-97 ms. Nothing ran on more than 96 machines.
 
+Each leader now gets 100 frames a second from sweeps, where it got 33. That did not show in its CPU at this size, and may at 1,000 machines.
+
 Totals on three nodes make reads three times faster and payments 60% slower, which is the wrong way round for this product.
 
 With 8 shards on 24 machines at 12,000 a second, sharing lost. Merchant reads had a median of 61-64 ms unshared and 68-81 shared, in three
