@@ -36,3 +36,36 @@ But if two replicas are wrong in different places, the first is then rebuilt fro
 `VerifyTest` already had such a cluster: a forged journal on one node and a forged balance on another. So the decision waits for the end of
 the comparison, and needs a majority that agrees on every row and on the journal, and has been scrubbed without findings. The price is that a
 wrong replica serves until then. The ordinary halt would not do either: a replica that was not excused replayed its own files and served again.
+
+## No look-ups at all
+
+The leader still kept a hash set of the accounts of each two seconds, and looked each up in a view that it held for as long. Its first interval also never
+added up, since the notes began after the view, so it fell back to decoding everything.
+
+| option | outcome |
+|---|---|
+| **Note each row with the one that replaces it, and stream both** | Chosen. Nothing is kept for an account, the notes' buffer is handed over and not copied, and no view outlives a round |
+| Check a changing sample of the slots in the old way | Not built. A posting that went wrong once would wait for the scrub |
+| Check on the loop, while the bytes are in its cache | Not built. The audit would no longer give way to payments |
+
+The price is that a row is checked as it was given to the store. About a hundred a second are read back; [digests](replica-digests.md) and the scrub cover the rest.
+That read-back first raised a false alarm, for an account that was opened after the round's view with no record between.
+
+On three one-core nodes flat out, alternating three times, a record cost 0.38-0.47 µs on each node before (9536c42) and 0.24-0.31 µs after (d84a73b), by the
+audit's own metric. The [shorter records](short-forms.md) and a new store came in between too, so this is not one change's gain.
+
+## Before the rebuild
+
+`tools/drills/audit.sh`, at 3a7d83d, ran the standard mix at 25,000 payments a second on three nodes with six shards, on a quiet 32-core machine, once at each size.
+
+| | 1 million accounts | 60 million | goal |
+|---|---|---|---|
+| Longest lag | 2.3 s | 2.5 s | 10 s |
+| Audit and scrub, as a share of the nodes' CPU | 1.4-1.6% | 2.4-2.9% | 10% |
+| A snapshot's totals: median, slowest of 30 | 8-12 ms, 60 ms | 8-11 ms, 45 ms | 1 s |
+| `verify`, under that load | 6.4 s for 3.8 million records | 40.7 s for 64 million | 10 minutes |
+| Payments' p99 in the median second: before, during `verify` | 31, 60 ms | 20, 34 ms | |
+| Audit CPU for each payment, on all replicas | 7.5-8.6 µs | 12.0-14.7 µs | The same |
+
+The last row's goal was missed. At 35bd799, on a busy machine at 10,000 payments/s, the audit cost 6.1-7.9 µs a payment at
+1 million accounts and 5.3-6.1 µs at 30 million.

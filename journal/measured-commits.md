@@ -7,7 +7,7 @@ The manual gives each figure with its method. These are the commits that were me
 | [One machine](../docs/performance.md#on-one-machine) | f28d32b, against ccc6270 (0.3.0) |
 | [Against TigerBeetle](../docs/performance.md#against-tigerbeetle) | a5227aa |
 | [The mix beside stalled callers](../docs/testing.md#behaviour-under-faults) | a5227aa |
-| [The audit's cost at each size](../docs/audit.md) | 3a7d83d |
+| [The audit's cost](../docs/audit.md#measured) | d84a73b; the earlier `verify` 3a7d83d |
 | [Growing from 3 to 12 nodes](../docs/cluster.md) | e09a8f1 to c33a8e6 |
 | [An idle cluster of twelve](../docs/cluster.md) | c33a8e6 |
 | [The simulated processor at 25,000 payments a second](../docs/processor.md) | b67b5a1 |
