@@ -114,16 +114,16 @@ final class Documents {
     private static void endPayment(JsonWriter json, long time, PaymentTerms terms, Metadata metadata,
             PaymentView view) {
         PaymentTotals totals = view.totals();
-        json.name(STATUS).value(switch (totals.status()) {
+        json.name(STATUS).ascii(switch (totals.status()) {
             case PENDING -> "pending";
             case FAILED -> "failed";
             case SUCCEEDED -> "succeeded";
         });
-        json.name(CUSTOMER).value(terms.customer());
-        json.name(MERCHANT).value(terms.merchant());
+        json.name(CUSTOMER).ascii(terms.customer());
+        json.name(MERCHANT).ascii(terms.merchant());
         json.name(AMOUNT).value(terms.amount());
         json.name(FEE).value(terms.fee());
-        json.name(CURRENCY).value(terms.currency());
+        json.name(CURRENCY).ascii(terms.currency());
         metadata(json, metadata);
         json.name(CREATED).ascii(Times.ascii(time));
         json.name(AMOUNT_REFUNDED).value(terms.capped(totals.deductions().refunded()));
@@ -145,7 +145,7 @@ final class Documents {
         json.field("from", recorded.entries().getFirst().account());
         json.field("to", to.account());
         json.name(AMOUNT).value(to.amount());
-        json.name(CURRENCY).value(to.currency());
+        json.name(CURRENCY).ascii(to.currency());
         metadata(json, metadataOf(recorded.cause()));
         json.name(CREATED).value(Times.format(recorded.time()));
         json.name(ENTRIES).startArray();
@@ -168,15 +168,15 @@ final class Documents {
             @Nullable Sequel sequel) {
         json.startObject();
         json.name(ID).value(ids.format(Ids.HOLD, id));
-        json.name(STATUS).value(switch (sequel) {
+        json.name(STATUS).ascii(switch (sequel) {
             case Sequel.Captured _ -> "captured";
             case Sequel.Released released -> released.expired() ? "expired" : "voided";
             case null, default -> "open";
         });
-        json.name(CUSTOMER).value(terms.customer());
-        json.name(MERCHANT).value(terms.merchant());
+        json.name(CUSTOMER).ascii(terms.customer());
+        json.name(MERCHANT).ascii(terms.merchant());
         json.name(AMOUNT).value(terms.amount());
-        json.name(CURRENCY).value(terms.currency());
+        json.name(CURRENCY).ascii(terms.currency());
         metadata(json, terms.metadata());
         json.field("expires", Times.format(terms.expires()));
         json.name(CREATED).value(Times.format(created));
@@ -192,7 +192,7 @@ final class Documents {
         summary(json, ids, recorded);
         json.name(ENTRIES).startArray();
         for (Entry entry : recorded.entries()) {
-            entry(json, entry.account(), entry.amount()).name(CURRENCY).value(entry.currency())
+            entry(json, entry.account(), entry.amount()).name(CURRENCY).ascii(entry.currency())
                     .endObject();
         }
         json.endArray();
@@ -260,7 +260,7 @@ final class Documents {
 
     /** Leaves the object open. */
     private static JsonWriter entry(JsonWriter json, String account, long amount) {
-        return json.startObject().name(ACCOUNT).value(account).name(AMOUNT).value(amount);
+        return json.startObject().name(ACCOUNT).ascii(account).name(AMOUNT).value(amount);
     }
 
     private static Metadata metadataOf(Cause cause) {

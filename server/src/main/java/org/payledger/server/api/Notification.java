@@ -20,6 +20,7 @@ import org.payledger.server.http.Fields;
  * @param payment the payment's idempotency key if {@code byKey}, or else its id
  */
 public record Notification(String payment, boolean byKey, Notice notice) {
+    private static final Fields.Names FIELDS = new Fields.Names("id", "type", "payment", "payment_key", "refund", "dispute", "amount", "timestamp");
     private static final Map<String, Fact.Type> TYPES = Arrays.stream(Fact.Type.values())
             .collect(Collectors.toUnmodifiableMap(Fact.Type::apiName, Function.identity()));
     private static final String TYPE_RULE = Arrays.stream(Fact.Type.values()).map(Fact.Type::apiName)
@@ -27,7 +28,7 @@ public record Notification(String payment, boolean byKey, Notice notice) {
 
     /** Reads the API's form. The event's id is checked and then ignored, since repeating a fact changes nothing. */
     public static Notification read(Fields body) {
-        body.only("id", "type", "payment", "payment_key", "refund", "dispute", "amount", "timestamp");
+        body.only(FIELDS);
         Syntax.key(body, "id");
         Notice notice = new Notice.Plain(fact(body),
                 body.has("timestamp") ? Times.parse(body.string("timestamp"), "timestamp") : 0);

@@ -25,6 +25,8 @@ enum Orders {
     PAYMENT("/v1/payments"), TRANSFER("/v1/transfers"), LEGS("/v1/transactions"), REVERSAL("/v1/reversals"),
     REFUND("/v1/refunds"), HOLD("/v1/holds"), CAPTURE("/v1/holds/{id}/capture"), VOID("/v1/holds/{id}/void");
 
+    private static final Fields.Names PAYMENT_FIELDS = new Fields.Names("customer", "merchant", "amount", "fee", "currency", "metadata");
+    private static final Fields.Names ACCOUNT_FIELDS = new Fields.Names("id", "kind", "currency", "opening_balance", "credit_limit");
     private static final long DEFAULT_HOLD_SECONDS = TimeUnit.DAYS.toSeconds(7);
 
     private final String path;
@@ -38,7 +40,7 @@ enum Orders {
     }
 
     static AccountDefinition definition(Fields body) {
-        body.only("id", "kind", "currency", "opening_balance", "credit_limit");
+        body.only(ACCOUNT_FIELDS);
         String id = Syntax.newAccount(body, "id");
         AccountKind kind = switch (body.string("kind")) {
             case "customer" -> AccountKind.CUSTOMER;
@@ -61,7 +63,7 @@ enum Orders {
     private Order construct(Fields body, String id, Ids ids) {
         return switch (this) {
             case PAYMENT -> {
-                body.only("customer", "merchant", "amount", "fee", "currency", "metadata");
+                body.only(PAYMENT_FIELDS);
                 yield new Order.Payment(party(body, "customer"), party(body, "merchant"), amount(body, "amount", 1),
                         amount(body, "fee", 0), currency(body), metadata(body));
             }

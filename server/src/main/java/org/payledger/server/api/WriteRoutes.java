@@ -15,6 +15,7 @@ final class WriteRoutes {
     private static final String ACCOUNTS = "/v1/accounts";
     private static final String PAYMENTS = Orders.PAYMENT.path();
     private static final String HOLDS = "/v1/holds/";
+    private static final Fields.Names ITEM_FIELDS = new Fields.Names("path", "key", "body");
     private static final List<Orders> ORDERS = List.of(Orders.values());
 
     private final Traffic traffic;
@@ -45,7 +46,7 @@ final class WriteRoutes {
     }
 
     private void item(Object element, Answers answers, int item) {
-        Fields fields = Fields.item(element, "each of 'requests'").only("path", "key", "body");
+        Fields fields = Fields.item(element, "each of 'requests'").only(ITEM_FIELDS);
         String path = fields.is("path", PAYMENTS) ? PAYMENTS : fields.string("path");
         if (path.equals(ACCOUNTS)) {
             createAccount(fields.object("body"), answers, item);

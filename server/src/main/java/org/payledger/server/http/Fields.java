@@ -1,6 +1,7 @@
 package org.payledger.server.http;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.http.JsonText.Kind;
@@ -11,6 +12,28 @@ import org.payledger.server.http.JsonText.Kind;
  * field that is null counts as absent.
  */
 public final class Fields {
+    /** The names that an object may have, prepared for comparing. They are ASCII. */
+    public static final class Names {
+        private final String[] texts;
+        private final long[][] words;
+
+        public Names(String... texts) {
+            this.texts = texts.clone();
+            words = new long[texts.length][];
+            Arrays.setAll(words, i -> Words.of(texts[i]));
+        }
+
+        /** Callers mostly send fields in the order of the docs, so the search starts at the likeliest. */
+        private int indexOf(JsonText text, int name, int likeliest) {
+            if (likeliest < texts.length && text.is(name, texts[likeliest], words[likeliest])) return likeliest;
+            for (int index = 0; index < texts.length; index++) {
+                if (text.is(name, texts[index], words[index])) return index;
+            }
+            return -1;
+        }
+    }
+
+    private static final String[] NONE_KNOWN = {};
     private static final byte[] EMPTY = {'{', '}'};
     private static final int ABSENT = -1;
     private static final String UNICODE_RULE = "must be valid Unicode";
@@ -18,6 +41,9 @@ public final class Fields {
     private final JsonText text;
     private final int object;
     private String parent = "";
+    /** What {@link #only} found in a small object: for each of these names, a byte with its token's distance, or 0. */
+    private String[] known = NONE_KNOWN;
+    private long places;
 
     private Fields(JsonText text, int object) {
         this.text = text;
@@ -44,13 +70,25 @@ public final class Fields {
 
     /** Refuses unknown and repeated fields. Call it first, so that a misspelt field is not reported as missing. */
     public Fields only(String... known) {
+        return only(new Names(known));
+    }
+
+    /** The same for a busy endpoint. */
+    public Fields only(Names names) {
         long seen = 0;
+        long found = 0;
         int index = -1;
-        for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
-            index = indexOf(name, known, index + 1);
+        int end = text.after(object);
+        for (int name = object + 1; name < end; name = text.after(name + 1)) {
+            index = names.indexOf(text, name, index + 1);
             if (index < 0) throw Problem.invalid("unknown field " + quote(name(name)));
-            if ((seen & 1L << index) != 0) throw invalid(known[index], "is repeated");
+            if ((seen & 1L << index) != 0) throw invalid(names.texts[index], "is repeated");
             seen |= 1L << index;
+            found |= (long) (name - object) << (Byte.SIZE * index);
+        }
+        if (names.texts.length <= Long.BYTES && end - object <= 0xFF) {
+            known = names.texts;
+            places = found;
         }
         return this;
     }
@@ -140,15 +178,6 @@ public final class Fields {
         return Problem.invalid(quote(name) + " " + complaint);
     }
 
-    /** Callers mostly send fields in the order of the docs, so the search starts at the likeliest. */
-    private int indexOf(int name, String[] known, int likeliest) {
-        for (int i = likeliest; i < likeliest + known.length; i++) {
-            int index = i < known.length ? i : i - known.length;
-            if (text.is(name, known[index])) return index;
-        }
-        return -1;
-    }
-
     private String string(String name, int value) {
         if (!text.isString(value)) throw invalid(name, "must be a string");
         String string = text.string(value);
@@ -172,10 +201,24 @@ public final class Fields {
         return value;
     }
 
+    @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // Literals are the same object. Any other is searched for.
     private int find(String wanted) {
+        for (int index = 0; index < known.length; index++) {
+            if (known[index] != wanted) continue;
+            int distance = (int) (places >>> (Byte.SIZE * index)) & 0xFF;
+            return distance == 0 ? ABSENT : valueOf(object + distance);
+        }
+        return search(wanted);
+    }
+
+    private int search(String wanted) {
         for (int name = object + 1, end = text.after(object); name < end; name = text.after(name + 1)) {
-            if (text.is(name, wanted)) return text.isOf(name + 1, Kind.NULL) ? ABSENT : name + 1;
+            if (text.is(name, wanted)) return valueOf(name);
         }
         return ABSENT;
+    }
+
+    private int valueOf(int name) {
+        return text.isOf(name + 1, Kind.NULL) ? ABSENT : name + 1;
     }
 }

@@ -82,6 +82,16 @@ final class JsonText {
         return true;
     }
 
+    /** The same for a text of ASCII that is not empty, and whose {@linkplain Words#of words} are at hand. */
+    boolean is(int token, String text, long[] words) {
+        if ((int) tokens[token] != (text.length() << 4 | PLAIN) || words.length > 2) return is(token, text);
+        int from = offset(token);
+        int last = words.length - 1;
+        long lastBytes = -1L >>> (-Byte.SIZE * text.length());
+        return (Words.at(bytes, from + last * Long.BYTES) & lastBytes) == words[last]
+                && (last == 0 || Words.at(bytes, from) == words[0]);
+    }
+
     long integer(int token) {
         int from = offset(token);
         boolean negative = bytes[from] == '-';
@@ -163,8 +173,11 @@ final class JsonText {
         add(isObject ? Kind.OBJECT : Kind.ARRAY, from, 0);
         int at = skipSpace(from + 1);
         for (boolean more = peek(at) != close; more;) {
-            if (isObject) at = skipSpace(expect(skipSpace(scanString(at)), ':'));
-            at = skipSpace(scanValue(at, depth));
+            if (isObject) {
+                at = scanString(at);
+                at = skipSpace(peek(at) == ':' ? at + 1 : expect(skipSomeSpace(at), ':'));
+            }
+            at = skipSpace(peek(at) == '"' ? scanString(at) : scanOther(at, depth));
             more = peek(at) == ',';
             if (more) at = skipSpace(at + 1);
         }
@@ -172,9 +185,8 @@ final class JsonText {
         return expect(at, close);
     }
 
-    private int scanValue(int from, int depth) {
+    private int scanOther(int from, int depth) {
         return switch (peek(from)) {
-            case '"' -> scanString(from);
             case '{', '[' -> scanContainer(from, depth + 1);
             case 't' -> scanWord(from, "true", Kind.TRUE);
             case 'f' -> scanWord(from, "false", Kind.FALSE);
@@ -186,16 +198,19 @@ final class JsonText {
     private int scanString(int quote) {
         int from = expect(quote, '"');
         int at = from;
-        long hits = 0;
-        for (; hits == 0; at += Long.BYTES) {
-            long word = Words.at(bytes, at);
-            hits = Words.equalTo(word, '"') | Words.equalTo(word, '\\') | Words.below(word, ' ')
-                    | Words.beyondAscii(word);
+        long hits = unusual(Words.at(bytes, at));
+        while (hits == 0) {
+            at += Long.BYTES;
+            hits = unusual(Words.at(bytes, at));
         }
-        at += Words.first(hits) - Long.BYTES;
+        at += Words.first(hits);
         if (peek(at) != '"') return scanEncoded(from, at);
         add(Kind.PLAIN, from, at - from);
         return at + 1;
+    }
+
+    private static long unusual(long word) {
+        return Words.equalTo(word, '"') | Words.equalTo(word, '\\') | Words.below(word, ' ') | Words.beyondAscii(word);
     }
 
     private int scanEncoded(int from, int firstUnusual) {
@@ -224,7 +239,7 @@ final class JsonText {
 
     private int scanDigits(int from) {
         int at = from;
-        while (peek(at) >= '0' && peek(at) <= '9') {
+        while (at < end && bytes[at] >= '0' && bytes[at] <= '9') {
             at++;
         }
         if (at == from) throw malformed(at);
@@ -249,8 +264,12 @@ final class JsonText {
     }
 
     private int skipSpace(int from) {
+        return peek(from) > ' ' ? from : skipSomeSpace(from);
+    }
+
+    private int skipSomeSpace(int from) {
         int at = from;
-        for (int next; (next = peek(at)) <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t');) {
+        for (int next; (next = peek(at)) == ' ' || next == '\n' || next == '\r' || next == '\t';) {
             at++;
         }
         return at;

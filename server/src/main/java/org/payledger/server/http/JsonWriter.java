@@ -1,9 +1,9 @@
 package org.payledger.server.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -16,10 +16,13 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonWriter {
     /** A name that is encoded in advance, for the documents that are written most. It must need no escapes. */
     public static final class Name {
-        private final byte[] text;
+        private final long[] words;
+        private final int length;
 
         public Name(String name) {
-            text = ('"' + name + "\":").getBytes(US_ASCII);
+            String text = '"' + name + "\":";
+            words = Arrays.copyOf(Words.of(text), 2 + text.length() / Long.BYTES);
+            length = text.length();
         }
     }
 
@@ -56,7 +59,7 @@ public final class JsonWriter {
     }
 
     public JsonWriter name(Name name) {
-        next().put(name.text);
+        next().put(name.words, name.length);
         afterValue = false;
         return this;
     }
@@ -73,6 +76,12 @@ public final class JsonWriter {
         } else if (!next().putIfPlain(text)) {
             out.put(escape(text));
         }
+        return this;
+    }
+
+    /** A string that is known to be ASCII and to need no escapes, such as an account's id. */
+    public JsonWriter ascii(String text) {
+        next().put('"').putLatin1(text).put('"');
         return this;
     }
 

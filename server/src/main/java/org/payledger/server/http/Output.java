@@ -7,6 +7,7 @@ final class Output {
     private static final int FIRST_BYTES = 1 << 10;
     private static final int KEPT_BYTES = 1 << 20;
     private static final int LONGEST_NUMBER = 20;
+    private static final int EIGHT_DIGITS = 100_000_000;
 
     private byte[] bytes = new byte[FIRST_BYTES];
     private int size;
@@ -43,6 +44,17 @@ final class Output {
         return this;
     }
 
+    /** Puts the first bytes of at least two {@linkplain Words#of words}, which is quicker than a short copy. */
+    void put(long[] words, int length) {
+        reserve(Long.BYTES * words.length);
+        Words.put(bytes, size, words[0]);
+        Words.put(bytes, size + Long.BYTES, words[1]);
+        for (int word = 2; Long.BYTES * word < length; word++) {
+            Words.put(bytes, size + Long.BYTES * word, words[word]);
+        }
+        size += length;
+    }
+
     /** Each character becomes one byte. */
     @SuppressWarnings("deprecation") // No other method copies a string's bytes into an array that exists.
     Output putLatin1(String text) {
@@ -72,6 +84,21 @@ final class Output {
     Output putDecimal(long number) {
         reserve(LONGEST_NUMBER);
         if (number < 0) bytes[size++] = '-';
+        if (number <= -EIGHT_DIGITS || number >= EIGHT_DIGITS) return putLong(number);
+        // One digit in each byte, the first lowest: halves, then quarters, then eighths, each by a multiplication.
+        int value = (int) Math.abs(number);
+        long halves = value / 10_000 | (long) (value % 10_000) << 32;
+        long hundreds = (halves * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long quarters = hundreds | (halves - 100 * hundreds) << 16;
+        long tens = (quarters * 103 >>> 10) & 0xF_000F_000F_000FL;
+        long digits = tens | (quarters - 10 * tens) << 8;
+        int zeros = Math.min(Long.BYTES - 1, Words.first(digits));
+        Words.put(bytes, size, (digits | 0x3030_3030_3030_3030L) >>> (Byte.SIZE * zeros));
+        size += Long.BYTES - zeros;
+        return this;
+    }
+
+    private Output putLong(long number) {
         // Negative numbers reach one further than positive ones.
         long rest = number < 0 ? number : -number;
         int digits = 1;
@@ -86,6 +113,10 @@ final class Output {
     }
 
     private void reserve(int more) {
-        if (bytes.length - size < more) bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
+        if (bytes.length - size < more) grow(more);
+    }
+
+    private void grow(int more) {
+        bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more));
     }
 }

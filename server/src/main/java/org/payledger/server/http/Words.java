@@ -3,6 +3,8 @@ package org.payledger.server.http;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Searches text eight bytes at a time. A test of a word gives its <b>hits</b>: the top bit of the first byte that
@@ -18,12 +20,27 @@ final class Words {
 
     /** The word at an index, with zeros for what lies beyond the array. */
     static long at(byte[] bytes, int index) {
-        if (index <= bytes.length - Long.BYTES) return (long) LONGS.get(bytes, index);
+        return index <= bytes.length - Long.BYTES ? (long) LONGS.get(bytes, index) : atEnd(bytes, index);
+    }
+
+    private static long atEnd(byte[] bytes, int index) {
         long word = 0;
         for (int i = bytes.length - 1; i >= index; i--) {
             word = word << Byte.SIZE | (bytes[i] & 0xFF);
         }
         return word;
+    }
+
+    /** A text of ASCII as words, the last filled up with zeros. */
+    static long[] of(String ascii) {
+        byte[] bytes = ascii.getBytes(StandardCharsets.US_ASCII);
+        long[] words = new long[Math.ceilDiv(bytes.length, Long.BYTES)];
+        Arrays.setAll(words, i -> at(bytes, i * Long.BYTES));
+        return words;
+    }
+
+    static void put(byte[] bytes, int index, long word) {
+        LONGS.set(bytes, index, word);
     }
 
     static long below(long word, char limit) {

@@ -56,6 +56,19 @@ class JsonTest {
     }
 
     @Test
+    void tellsNamesApartByEveryCharacter() {
+        for (int length = 1; length < 20; length++) {
+            String name = "abcdefghijklmnopqrs".substring(0, length);
+            assertThat(Fields.parse(("{\"" + name + "\":7}").getBytes(UTF_8)).only("z", name).integer(name, 0, 9))
+                    .isEqualTo(7);
+            for (char each : name.toCharArray()) {
+                Fields other = Fields.parse(("{\"" + name.replace(each, 'X') + "\":7}").getBytes(UTF_8));
+                assertThatThrownBy(() -> other.only(name)).hasMessageContaining("unknown field");
+            }
+        }
+    }
+
+    @Test
     void refusesBytesThatAreNotUtf8() {
         for (String bytes : List.of("\u0080", "\u00c0\u00af", "\u00ed\u00a0\u0080", "\u00e2\u0082", "\u00ff",
                 "\u00f4\u0090\u0080\u0080")) {
@@ -71,6 +84,8 @@ class JsonTest {
             values.add("a" + Character.toString(point));
         }
         LongStream.iterate(1, power -> power * 10).limit(19).flatMap(power -> LongStream.of(power, power - 1, -power))
+                .mapToObj(BigInteger::valueOf).forEach(values::add);
+        new Random(1).longs(2000, -200_000_000, 200_000_000).map(number -> number >> (number & 15))
                 .mapToObj(BigInteger::valueOf).forEach(values::add);
         values.addAll(Arrays.asList(BigInteger.valueOf(Long.MIN_VALUE), BigInteger.valueOf(Long.MAX_VALUE),
                 BigInteger.ONE.shiftLeft(63), "x".repeat(5000), null));
