@@ -1,5 +1,7 @@
 # The front half of a payment
 
+[A later entry](requests-in-place.md) replaced the parser, the tree and the futures that this one kept.
+
 ## Problem
 
 Three one-core machines have about 12 µs of their own for a batched payment, and the collector alone took 12-20% of each core.

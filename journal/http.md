@@ -1,5 +1,7 @@
 # The HTTP layer
 
+[A later entry](requests-in-place.md) replaced Netty's decoder and Jackson on the path of a request.
+
 ## Problem
 
 The standard mix at 100,000 payments/s is 280,000 requests/s, and batches should carry a million payments/s. Each request
