@@ -20,7 +20,8 @@ import org.payledger.server.http.Fields;
  * @param payment the payment's idempotency key if {@code byKey}, or else its id
  */
 public record Notification(String payment, boolean byKey, Notice notice) {
-    private static final Fields.Names FIELDS = new Fields.Names("id", "type", "payment", "payment_key", "refund", "dispute", "amount", "timestamp");
+    private static final Fields.Names FIELDS = new Fields.Names("id", "type", "payment", "payment_key", "refund",
+            "dispute", "amount", "timestamp");
     private static final Map<String, Fact.Type> TYPES = Arrays.stream(Fact.Type.values())
             .collect(Collectors.toUnmodifiableMap(Fact.Type::apiName, Function.identity()));
     private static final String TYPE_RULE = Arrays.stream(Fact.Type.values()).map(Fact.Type::apiName)

@@ -25,8 +25,10 @@ enum Orders {
     PAYMENT("/v1/payments"), TRANSFER("/v1/transfers"), LEGS("/v1/transactions"), REVERSAL("/v1/reversals"),
     REFUND("/v1/refunds"), HOLD("/v1/holds"), CAPTURE("/v1/holds/{id}/capture"), VOID("/v1/holds/{id}/void");
 
-    private static final Fields.Names PAYMENT_FIELDS = new Fields.Names("customer", "merchant", "amount", "fee", "currency", "metadata");
-    private static final Fields.Names ACCOUNT_FIELDS = new Fields.Names("id", "kind", "currency", "opening_balance", "credit_limit");
+    private static final Fields.Names PAYMENT_FIELDS = new Fields.Names("customer", "merchant", "amount", "fee",
+            "currency", "metadata");
+    private static final Fields.Names ACCOUNT_FIELDS = new Fields.Names("id", "kind", "currency", "opening_balance",
+            "credit_limit");
     private static final long DEFAULT_HOLD_SECONDS = TimeUnit.DAYS.toSeconds(7);
 
     private final String path;

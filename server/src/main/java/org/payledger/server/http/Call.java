@@ -12,7 +12,8 @@ import org.payledger.ledger.model.Checks;
 /** One line of a stream: a request in JSON, with an id that its answer repeats. */
 final class Call implements Head {
     private static final Fields.Names FIELDS = new Fields.Names("id", "method", "path", "key", "headers", "body");
-    private static final Fields.Names HEADERS = new Fields.Names("prefer", "webhook-id", "webhook-timestamp", "webhook-signature",
+    private static final Fields.Names HEADERS = new Fields.Names("prefer", "webhook-id", "webhook-timestamp",
+            "webhook-signature",
             "stripe-signature");
     private static final int LEADING_BYTES = 32;
     private static final Pattern LEADING_ID = Pattern.compile("\\{ ?\"id\": ?([0-9]{1,16}),");

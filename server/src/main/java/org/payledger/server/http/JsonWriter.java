@@ -1,6 +1,5 @@
 package org.payledger.server.http;
 
-
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.util.Arrays;

@@ -88,9 +88,9 @@ final class Output {
         // One digit in each byte, the first lowest: halves, then quarters, then eighths, each by a multiplication.
         int value = (int) Math.abs(number);
         long halves = value / 10_000 | (long) (value % 10_000) << 32;
-        long hundreds = (halves * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long hundreds = ((halves * 10_486) >>> 20) & 0x7F_0000_007FL;
         long quarters = hundreds | (halves - 100 * hundreds) << 16;
-        long tens = (quarters * 103 >>> 10) & 0xF_000F_000F_000FL;
+        long tens = ((quarters * 103) >>> 10) & 0xF_000F_000F_000FL;
         long digits = tens | (quarters - 10 * tens) << 8;
         int zeros = Math.min(Long.BYTES - 1, Words.first(digits));
         Words.put(bytes, size, (digits | 0x3030_3030_3030_3030L) >>> (Byte.SIZE * zeros));
