@@ -23,6 +23,7 @@ final class Loop {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
     /** One turn in this many serves every lane, whatever is left of more urgent work. */
     private static final int TURNS_PER_CHANCE = 8;
+    private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(50);
     /** How much may be parsed between two turns. */
     private static final int AT_ONCE_BYTES = 256 << 10;
     private static final Lane[] LANES = Lane.values();
@@ -45,6 +46,7 @@ final class Loop {
     private boolean anyWaited;
     private long turnedNanos = System.nanoTime();
     private long nowNanos = turnedNanos;
+    private long readySinceNanos;
     private int parsedAtOnce;
 
     Loop(IoEventLoop eventLoop, Gateway gateway, Guard guard, long memoryBytes, int roomBytes) {
@@ -105,6 +107,8 @@ final class Loop {
 
     /** Whether a request may start without passing any that waits. Pages always wait for their turn. */
     boolean needsNoLine(Lane lane) {
+        // A backlog of connections is a line too, but one in which nothing could be refused.
+        if (!readyKnown.isEmpty() && nowNanos - readySinceNanos > BACKLOG_NANOS) return false;
         for (int earlier = 0; earlier <= lane.ordinal(); earlier++) {
             if (lanes[earlier].hasWaiters()) return false;
         }
@@ -126,6 +130,7 @@ final class Loop {
 
     /** Has the connection {@link Connection#proceed} after the work that is ready now, so that its answers share a write. */
     void soon(Connection connection, boolean known) {
+        if (known && readyKnown.isEmpty()) readySinceNanos = nowNanos;
         (known ? readyKnown : readyStrangers).add(connection);
         wake();
     }
