@@ -61,8 +61,8 @@ class JsonTest {
             String name = "abcdefghijklmnopqrs".substring(0, length);
             assertThat(Fields.parse(("{\"" + name + "\":7}").getBytes(UTF_8)).only("z", name).integer(name, 0, 9))
                     .isEqualTo(7);
-            for (char each : name.toCharArray()) {
-                Fields other = Fields.parse(("{\"" + name.replace(each, 'X') + "\":7}").getBytes(UTF_8));
+            for (int i = 0; i < length; i++) {
+                Fields other = Fields.parse(("{\"" + name.replace(name.charAt(i), 'X') + "\":7}").getBytes(UTF_8));
                 assertThatThrownBy(() -> other.only(name)).hasMessageContaining("unknown field");
             }
         }
