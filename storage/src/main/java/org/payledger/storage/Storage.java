@@ -1,5 +1,6 @@
 package org.payledger.storage;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.random.RandomGenerator;
@@ -33,4 +34,11 @@ public interface Storage {
 
     /** Opens a store for a program that has no loop. Each call does the slow work that it causes before it returns. */
     DurableStore open(Path directory);
+
+    /**
+     * Reads all of one file in a checkpoint's directory. This call blocks.
+     *
+     * @throws DamagedStore if it fails a checksum
+     */
+    void verify(Path checkpoint, String file) throws IOException;
 }

@@ -31,7 +31,6 @@ import org.payledger.server.host.Caller.Refusal;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.StoreUsage;
-import org.payledger.storage.lsm.CheckpointFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -243,7 +242,7 @@ public final class ShardHost {
 
         @Override
         public void verify(Path checkpoint, String file) throws IOException {
-            CheckpointFiles.verifyIn(checkpoint, file);
+            state.verify(checkpoint, file);
         }
 
         @Override

@@ -74,6 +74,10 @@ final class ShardState {
         }
     }
 
+    void verify(Path checkpoint, String file) throws IOException {
+        storage.verify(checkpoint, file);
+    }
+
     synchronized void close() {
         Open old = open;
         open = null;

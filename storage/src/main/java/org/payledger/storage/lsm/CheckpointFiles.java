@@ -14,13 +14,6 @@ public final class CheckpointFiles {
         runs = Manifest.read(manifest).runs();
     }
 
-    /** Reads all of one file in a checkpoint's directory. */
-    public static void verifyIn(Path checkpoint, String name) throws IOException {
-        for (RunInfo run : Manifest.ofCheckpoint(checkpoint).runs()) {
-            if (run.file().equals(name)) Run.verify(checkpoint.resolve(name), run);
-        }
-    }
-
     public static boolean isManifest(String name) {
         return name.endsWith(Manifest.SUFFIX);
     }

@@ -111,6 +111,13 @@ public final class LsmStorage implements Storage {
         return open(directory, Workers.INLINE);
     }
 
+    @Override
+    public void verify(Path checkpoint, String file) throws IOException {
+        for (RunInfo run : Manifest.ofCheckpoint(checkpoint).runs()) {
+            if (run.file().equals(file)) Run.verify(checkpoint.resolve(file), run);
+        }
+    }
+
     private LsmStore open(Path directory, Workers workers) {
         try {
             return new LsmStore(this, directory, workers);
