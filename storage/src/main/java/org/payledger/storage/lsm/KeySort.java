@@ -3,7 +3,7 @@ package org.payledger.storage.lsm;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -13,13 +13,15 @@ import java.util.function.IntToLongFunction;
 final class KeySort {
     /** Lends out sorters, whose arrays would otherwise live long enough to fill the old generation. Thread-safe. */
     static final class Pool {
-        private final Queue<KeySort> idle = new ConcurrentLinkedQueue<>();
+        /** A sorter can hold 20 MB, so one is kept for each 400 MB of heap. */
+        private final Queue<KeySort> idle = new LinkedBlockingQueue<>(
+                Math.clamp(Runtime.getRuntime().maxMemory() / (400 << 20), 1, Integer.MAX_VALUE));
 
         /** Returns the items' addresses. */
         int[] sort(Entries entries, int count, IntToLongFunction item) {
             KeySort sorter = Objects.requireNonNullElseGet(idle.poll(), KeySort::new);
             int[] sorted = sorter.sort(entries, count, item);
-            idle.add(sorter);
+            idle.offer(sorter);
             return sorted;
         }
     }
