@@ -9,15 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.jar.Attributes;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 
@@ -99,21 +98,54 @@ class LauncherTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void aNodeStartsFromAnArchiveThatWasMadeWithItsOwnOptions() throws Exception {
+        install();
+        // This stands in for the 90 s that a node must have run.
+        Path timeout = Files.writeString(Files.createDirectory(dir.resolve("path")).resolve("timeout"),
+                "#!/bin/sh\nuntil grep -q listens log; do sleep 0.1; kill -0 ${3#--pid=} || exit; done\nexit 124\n");
+        assertThat(timeout.toFile().setExecutable(true)).isTrue();
+        Map<String, String> path = Map.of("PATH", timeout.getParent() + ":" + System.getenv("PATH"));
+        LocalCluster.create(dir.resolve("cluster"), 1, 1, 0).close();
+        Path classes = dir.resolve("cluster/node-0/classes");
+        // Classes that were archived without the last of these make a node that has it fail.
+        String options = "-Xmx600m -Xlog:class+load:file=loaded --finalization=disabled";
+        for (String source : List.of("file:", "shared objects file")) {
+            Files.writeString(dir.resolve("log"), "");
+            Process node = start(options, "node --dir cluster/node-0 >log 2>&1", path);
+            try {
+                while (node.isAlive() && !(Files.readString(dir.resolve("log")).contains("listens")
+                        && Disk.list(classes).stream().noneMatch(file -> file.toString().contains(".list")))) {
+                    Thread.sleep(100);
+                }
+                assertThat(Files.readString(dir.resolve("log"))).contains("listens");
+                assertThat(Files.readString(dir.resolve("loaded"))).contains("process.Server source: " + source);
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
     void aJvmThatCannotStartIsNoRefusal() throws Exception {
         install();
         assertThat(start("-Xmx1k", "pay ann cafe 1 USD --key k").waitFor()).isEqualTo(127);
     }
 
-    /** A jar that names this test's class path stands in for the release's jars. */
+    /** The jars of this test's class path stand in for the release's, and its directories are packed into more. */
     private void install() throws IOException {
         Files.copy(Path.of("../payledger"), Files.createDirectory(dir.resolve("bin")).resolve("payledger"));
-        var manifest = new Manifest();
-        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH,
-                Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                        .map(entry -> Path.of(entry).toUri().toString()).collect(Collectors.joining(" ")));
-        Path jar = Files.createDirectory(dir.resolve("lib")).resolve("all.jar");
-        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        Path lib = Files.createDirectory(dir.resolve("lib"));
+        String[] entries = System.getProperty("java.class.path").split(File.pathSeparator, -1);
+        for (int i = 0; i < entries.length; i++) {
+            Path jar = lib.resolve(i + ".jar");
+            if (entries[i].endsWith(".jar")) {
+                Files.createSymbolicLink(jar, Path.of(entries[i]));
+            } else if (Path.of(entries[i]).endsWith("classes")) {
+                ToolProvider.findFirst("jar").orElseThrow().run(System.out, System.err, "c0f", jar.toString(), "-C",
+                        entries[i], ".");
+            }
+        }
     }
 
     private Process start(String javaOptions, String arguments) throws IOException {
