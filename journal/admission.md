@@ -129,6 +129,62 @@ writes now runs one page of balances at a time, and rests for four times as long
 to 27-40 ms, with one second at 82 ms, and the export from 60,000 to 29,000 balances a second (one run each, load 42-50). The goal
 of 20% is not shown. The feed is not paced, because its readers must be able to keep up with the payments.
 
+## Floods again
+
+Four things were found to be wrong with the rule above.
+
+- **A line was judged by its length alone.** 2,000 connections that each waited for their answer were taken for a flood, and newest-first
+  then starved the oldest. Flat out, the mix had 38,000-45,000 requests resent in each of three runs. A line is now long only if its
+  oldest has waited 250 ms.
+- **A stall counted towards a flood**, so a failover of 1.5 s ended in refusals, which 0.3.0 had not done. The flood's clock now stands
+  still while the lane finishes nothing.
+- **One read that found no room held up its whole stream**, and the room for reads was fixed. Reads now have as much as writes, and a
+  stream's waiting reads are set aside. A test shows that. Whether it was the cause of a collapse seen on cold four-core nodes was not checked.
+- **Starting requests at once hid the overload.** After [that change](requests-in-place.md), the backlog sat in the queue of ready connections, where
+  nothing is refused. Offered 110,000 and 250,000 a second, a node served 70,000 and 87,000, and gave no 429 at all. A loop that has been behind
+  for 50 ms now puts requests in line. That costs some of the throughput, as the table shows, and gives callers an answer.
+
+A flood's wait is now 300 ms, and refusals get a sixth of the time, their write included. A connection is not read behind a request that waits, so
+a read and a write serve many refusals. Four settings of these were tried once each on a machine whose speed varied more than they differed, so the choice is by
+reasoning: a sixth is the most that leaves four fifths of the peak to callers who retry.
+
+A lone node had one core, and `chaos overload` offered each rate for 6 s. The first row is an earlier build of the whole node.
+
+| Build | Most served short of a flood | Of 110,000 | Of 210,000 (first row: 250,000) | Slow seconds after each |
+|---|---|---|---|---|
+| Before | 38,700 | 42,300 | 41,300 | 4; 4 |
+| Now | 64,300 | 50,400 | 57,100 | 2; 3 |
+| Now, again | 71,400 | 55,900 | 65,700 | 1; 3 |
+
+So about 90% is kept at three times the peak, less just above the peak, and recovery within a second is missed. Beyond what a sixth of the time can refuse,
+the flood waits in the generator, which sends it for 2 s more. Ten times the peak was more than the generator could offer.
+
+Three nodes that shared one core did far worse in some runs: 8,000-37,000 of 60,000-75,000 offered, against peaks of 15,000-25,000. Each takes its sixth
+by the clock, so together they may spend half of the core on refusals. The machine's speed also halved between runs, and the two were not told apart.
+
+Three one-core nodes with a peak of 33,000-38,000 through the client were paused for several seconds under 30,000 a second. They then served
+36,000-52,000 until the backlog had gone, with every answer right (one run).
+
+## Pacing by bytes
+
+The scans' rest depended on their latency, and the feed and backups had none. Each lane of pages now has a rate of bytes while its loop serves writes, and pages of
+the whole ledger are cut short. Three nodes had one core each, under the mix at 10,000 a second through the client. Each figure is the median of twelve
+seconds' p99, between two such periods with no bulk read.
+
+| Beside the payments | Pace of each node; rows in a page | p99 | Before and after |
+|---|---|---|---|
+| `export entries` | 16 MB/s; 200 | 32 ms | 26 and 29 ms |
+| | 16 MB/s; 50 | 24 ms | 29 and 20 ms |
+| | 5 MB/s; 200 | 23 ms | 20 and 16 ms |
+| `export balances` | 1.5 MB/s; 200 | 28 ms | 19 and 23 ms |
+| | 0.5 MB/s; 100 | 27 ms | 23 and 20 ms |
+| `backup`, whole and repeated | 24 MB/s | 37 ms | 20 and 29 ms |
+| | 8 MB/s | 30 ms | 29 and 18 ms |
+
+The goal of 20% is not shown, and a slower pace helped little. In an earlier pair of runs, where the exporter shared the generator's cores and the nodes' disk,
+pacing changed entries not at all (about 80% more), balances from about 45% to 25%, and backups from about 65% to 45%. A fixed pace for the feed was dropped, since
+its reader must keep up with any rate of payments: its rate and its pages now grow with the loop's writes. The final settings were not measured.
+
 ## What is still open
 
 - A turn is bounded for parsing, starting, refusing and writing. Netty's pass over the ready sockets, and the rendering of one

@@ -8,7 +8,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -91,6 +94,44 @@ class HttpsTest {
         try (SSLSocket socket = connect(protocol)) {
             send(socket, echo("first", "") + echo(large, "Connection: close\r\n"));
             assertThat(readAll(socket)).contains("\r\n\r\nfirstHTTP/1.1 200").endsWith("\r\n\r\n" + large);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.3", "TLSv1.2"})
+    void readsRecordsThatArriveAByteAtATime(String protocol) throws IOException {
+        InetSocketAddress address = server.address();
+        Socket dribbling = new Socket(address.getAddress(), address.getPort()) {
+            @Override
+            public OutputStream getOutputStream() throws IOException {
+                return new FilterOutputStream(super.getOutputStream()) {
+                    @Override
+                    public void write(int next) throws IOException {
+                        out.write(next);
+                        LockSupport.parkNanos(50_000);
+                    }
+                };
+            }
+        };
+        dribbling.setTcpNoDelay(true);
+        try (var socket = (SSLSocket) sockets.createSocket(dribbling, "127.0.0.1", address.getPort(), true)) {
+            socket.setEnabledProtocols(new String[]{protocol});
+            send(socket, echo("first", ""));
+            send(socket, echo("second", "Connection: close\r\n"));
+            assertThat(readAll(socket)).contains("first").endsWith("second");
+        }
+    }
+
+    @Test
+    void waitsForAReaderThatIsSlowToTakeALargeAnswer() throws IOException, InterruptedException {
+        String large = new Random(2).longs(150_000).mapToObj(Long::toString).collect(Collectors.joining());
+        try (SSLSocket socket = connect("TLSv1.3")) {
+            socket.setReceiveBufferSize(64 << 10);
+            send(socket, echo(large, "") + echo("last", "Connection: close\r\n"));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            Thread.sleep(200);
+            assertThat(registry.get("payledger.http.in.flight").gauge().value()).isGreaterThan(1e6);
+            assertThat(readAll(socket)).contains("\r\n\r\n" + large + "HTTP/1.1 200").endsWith("last");
         }
     }
 
