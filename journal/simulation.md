@@ -1,5 +1,7 @@
 # Simulating the ledger
 
+This simulation had a judge of its own, and has since given way to [bare shards under the one model](one-judge.md).
+
 ## Problem
 
 The protocol's mistakes need two or three rare events in one order: a lost reply, a late duplicate, a slot that moves. A
