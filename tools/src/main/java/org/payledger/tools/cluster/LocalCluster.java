@@ -90,7 +90,8 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static int freePorts(int count) throws IOException {
         while (true) {
-            int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            // Linux gives those out from 32,768 by default, but some machines from 16,384.
+            int first = ThreadLocalRandom.current().nextInt(10_000, 16_000);
             if (areFree(first, count) && reserve(first, count)) return first;
         }
     }
