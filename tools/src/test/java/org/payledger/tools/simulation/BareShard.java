@@ -24,7 +24,7 @@ final class BareShard {
     private static final long BYTES_FOR_COMMAND = 1500;
     private static final long BYTES_FOR_CHANGE = 400;
     private static final long BYTES_FOR_ENTRY = 2000;
-    /** Background work goes a page at a time. */
+    /** A move of slots goes a page at a time. */
     private static final long BYTES_FOR_PAGE = 1 << 18;
 
     private record Pending(byte[] frame, Consumer<byte[]> reply) {}
@@ -144,9 +144,11 @@ final class BareShard {
     }
 
     private static long bytesFor(Command command) {
-        boolean paged = command instanceof Command.Pack || command instanceof Command.EndMove
-                || command instanceof Command.FlagOverdue;
-        return paged ? BYTES_FOR_PAGE : BYTES_FOR_COMMAND;
+        return switch (command) {
+            case Command.Pack _,Command.EndMove _ -> BYTES_FOR_PAGE;
+            case Command.FlagOverdue flag -> BYTES_FOR_COMMAND + flag.positions().size() * 2 * BYTES_FOR_CHANGE;
+            default -> BYTES_FOR_COMMAND;
+        };
     }
 
     private static List<byte[]> apply(Shard shard, Entry entry, boolean reply) {
