@@ -1,5 +1,8 @@
 package org.payledger.tools.cluster;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.net.URI;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -41,6 +44,9 @@ class RollingUpgradeTest {
     private static final int NEXT = RuleVersion.LATEST.number() + 1;
     private static final int CUSTOMERS = 8;
     private static final long FUNDS = 1_000_000_000;
+
+    /** One for each node. They are polled in loops, and each has threads and sockets. */
+    private static final Map<URI, LedgerClient> CLIENTS = new ConcurrentHashMap<>();
 
     private static String nextClassPath = "";
 
@@ -197,8 +203,8 @@ class RollingUpgradeTest {
     }
 
     private static LedgerClient clientOf(TestCluster cluster, int node) {
-        return LedgerClient.builder(List.of(cluster.nodes().urls().get(node)), cluster.nodes().apiKey())
-                .timeout(Duration.ofMinutes(1)).build();
+        return CLIENTS.computeIfAbsent(cluster.nodes().urls().get(node),
+                url -> LedgerClient.builder(List.of(url), cluster.nodes().apiKey()).timeout(Duration.ofMinutes(1)).build());
     }
 
     private static void restart(TestCluster cluster, int node, boolean next) throws IOException, InterruptedException {

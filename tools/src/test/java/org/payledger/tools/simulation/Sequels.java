@@ -1,5 +1,8 @@
 package org.payledger.tools.simulation;
 
+import org.payledger.simulator.Machine;
+import java.time.Instant;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -95,6 +98,10 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
                 if (!reply.succeeded() || reply.replayed()) return;
                 ledger.diary().reached.add(Rare.KEY_EXPIRED);
                 callers.send(new Notify("late", null, again.key(), Fact.ofRefund("succeeded", "late", 8)));
+                for (Instant time : List.of(Machine.START, Machine.START.plus(Duration.ofHours(1)))) {
+                    callers.send(new Notify("dated", null, again.key(), Fact.ofRefund("succeeded", "at" + time.getEpochSecond(), 1),
+                            new Operation.Channel.Dated(time)));
+                }
             }));
         }
     }

@@ -114,9 +114,9 @@ final class Payments {
         return notify.paymentKey() == null ? withId(notify.payment()) : withKey(notify.paymentKey(), time);
     }
 
-    /** A ledger that has forgotten keys doubts a fact which names one, and is for more than its payment. */
+    /** A ledger that has forgotten keys doubts a fact which names one, and is too large or too old for its payment. */
     boolean mayBeForEarlierUse(Notify notify, Known payment, long time) {
-        return notify.paymentKey() != null && notify.fact().amount() > payment.terms().amount()
+        return notify.paymentKey() != null && (notify.fact().amount() > payment.terms().amount() || notify.channel() instanceof Operation.Channel.Dated)
                 && rules.mayForget(Window.ANY_TIME, Math.max(time, payment.made().end()));
     }
 
