@@ -1,12 +1,10 @@
 package org.payledger.tools.cluster;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.net.URI;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -204,7 +203,8 @@ class RollingUpgradeTest {
 
     private static LedgerClient clientOf(TestCluster cluster, int node) {
         return CLIENTS.computeIfAbsent(cluster.nodes().urls().get(node),
-                url -> LedgerClient.builder(List.of(url), cluster.nodes().apiKey()).timeout(Duration.ofMinutes(1)).build());
+                url -> LedgerClient.builder(List.of(url), cluster.nodes().apiKey()).timeout(Duration.ofMinutes(1))
+                        .build());
     }
 
     private static void restart(TestCluster cluster, int node, boolean next) throws IOException, InterruptedException {

@@ -1,9 +1,7 @@
 package org.payledger.tools.simulation;
 
-import org.payledger.simulator.Machine;
-import java.time.Instant;
-
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.payledger.simulator.Machine;
 import org.payledger.tools.chaos.check.Findings;
 import org.payledger.tools.chaos.check.RestoreCheck;
 import org.payledger.tools.chaos.history.Exchange;
@@ -99,7 +98,8 @@ record Sequels(BareShards ledger, Callers callers, RandomGenerator random) {
                 ledger.diary().reached.add(Rare.KEY_EXPIRED);
                 callers.send(new Notify("late", null, again.key(), Fact.ofRefund("succeeded", "late", 8)));
                 for (Instant time : List.of(Machine.START, Machine.START.plus(Duration.ofHours(1)))) {
-                    callers.send(new Notify("dated", null, again.key(), Fact.ofRefund("succeeded", "at" + time.getEpochSecond(), 1),
+                    callers.send(new Notify("dated", null, again.key(),
+                            Fact.ofRefund("succeeded", "at" + time.getEpochSecond(), 1),
                             new Operation.Channel.Dated(time)));
                 }
             }));

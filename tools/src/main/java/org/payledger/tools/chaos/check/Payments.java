@@ -116,7 +116,9 @@ final class Payments {
 
     /** A ledger that has forgotten keys doubts a fact which names one, and is too large or too old for its payment. */
     boolean mayBeForEarlierUse(Notify notify, Known payment, long time) {
-        return notify.paymentKey() != null && (notify.fact().amount() > payment.terms().amount() || notify.channel() instanceof Operation.Channel.Dated)
+        return notify.paymentKey() != null
+                && (notify.fact().amount() > payment.terms().amount()
+                        || notify.channel() instanceof Operation.Channel.Dated)
                 && rules.mayForget(Window.ANY_TIME, Math.max(time, payment.made().end()));
     }
 

@@ -1,16 +1,13 @@
 package org.payledger.tools.chaos.check;
 
-import org.payledger.tools.chaos.history.Operation;
-import java.util.HashMap;
-import static org.payledger.tools.chaos.check.Promise.FACTS;
-import java.time.Instant;
-import org.payledger.tools.chaos.history.Rules;
-import java.util.Map;
-
 import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
+import static org.payledger.tools.chaos.check.Promise.FACTS;
 
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Listed.Matter;
@@ -19,7 +16,9 @@ import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.ListedException;
 
 /** A fact that reaches no payment is listed, and one that should have reached its payment is not. */

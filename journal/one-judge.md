@@ -1,0 +1,121 @@
+# One judge for every history
+
+## Problem
+
+Two programs judged the ledger. The fault test's model saw only what callers saw, and knew nothing that takes a day: no expiry of keys, no
+fact that is given up, no overdue payment. It knew one charge for a payment and no closed exception. The ledger's own simulation had a second
+copy of the rules, written in the product's types, and it alone repeated frames and expired keys. A new feature would have needed both, and a
+promise could fall between them.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Keep both | Each rule is written three times, and neither judge covers a whole promise |
+| Drop the ledger's simulation, and run only whole nodes | A seed takes about a second, which leaves no room for days or thousands of facts. Its network never repeats a frame |
+| Move the model into `ledger`'s tests | It could then use the product's code by accident, and `chaos` ships it |
+| A model that steps through one order of events | Callers cannot see that order. Searching for one is exponential, and the feed already gives each shard's |
+| **Teach the model the rest, and put bare shards under it** | Chosen |
+
+So the specification is a checker and not a second ledger that runs. It computes what each write must post, and bounds what each read may show.
+
+A key's lives needed the most thought. The model splits a key's attempts at the first one that comes after the retention and does not repeat the
+result. A fact that was both parked and listed is the one real doubt, since a copy of it may have reached the payment: that payment's exceptions
+are then not compared. A payment with several charges is compared only at its end.
+
+The work of an entry is bounded by what it changes for good. Rows that are made or deleted can each be paid for once, so a payment may take 20,000
+parked facts in one step, while rereading them for each new one fails.
+
+## What it found
+
+| Wrong answer | Found by | Fix |
+|---|---|---|
+| A revoked API key was let in while nodes disagreed about the number of shards | The first 1,000 seeds with true partitions | [Two](revoking-api-keys.md), and each is needed: without one it takes 952 such seeds, and without the other 2,872 |
+| A capture was dated 1.5 ms after its hold's expiry | One seed of whole nodes in 3,000 | [Skew is not the end of a jump](key-age.md) |
+| A capture was accepted 23 ms late, as held-up answers set the median clock back | One in about 40,000 | [The round trip explains a late reading](key-age.md) |
+
+The last run was of 68,000 seeds of bare shards. Two failed, and both were the test's own: a page of overdue payments was allowed a fixed weight, and not one for each payment.
+That run came before the last small changes to the model, which ran for fewer seeds.
+
+## With each known fault put back
+
+Each fix of 0.3.0's faults below `server`, or in the client's retries, was removed alone. Where the old code no longer fits, we planted the
+smallest change with the same effect. The figure is how many seeds of bare shards ran up to the first failure. A star means seeds of whole nodes
+that include the relevant fault, which is one in 39. Those seeds pass without the bug.
+
+| Fault | Seeds | Fault | Seeds |
+|---|---|---|---|
+| Any grant proves solvency | 194 | A second charge counts | 1 |
+| The client says `Refused` after a 401 | 1 | An untrusted account is believed | 6 |
+| After an unrecorded 400 | 1 | A slow debit is overdue after a day | 32 |
+| After `idempotency_key_reused` | 10 | A lost id gets a recorded 404 | 5 |
+| A caller's refund confirms its payment | 6 | A node that was away trusts its API keys | 102 |
+| A notice and its request are not paired | 2 | A restart with clocks ahead ages holds | 43 |
+| An expired hold holds until it is swept | 1 | A refund's work grows with those before it | 10 |
+| Won and lost is no exception | 2 | So does a parked fact's | 10 |
+| A closed excess hides a larger one | 1 | A jump of a year is followed | 1* |
+| A matter is listed wherever it is met | 19 | An old witness is believed | 4* |
+| Both owners keep a moved slot's facts | 66 | A stale order forces a quorum | 2* |
+| A partial capture is ignored | 6 | Both survivors obey an order | 49* |
+| A reinstated amount is ignored | 1 | A copy of a node is believed | 3* |
+| A bounced debit stands | 5 | An I/O error counts as damage | 2* |
+| Another currency confirms | 6 | | |
+
+The stale order has two defences now, and both had to go. With only the first removed, 60 such seeds passed.
+
+The seeds do not find these. Each has a test of its own.
+
+| Fault | Why |
+|---|---|
+| Two checkpoints share a draft | It passed 100 such seeds. Work on a worker runs whole |
+| An unknown command or query tag | Nothing forges a frame |
+| A snapshot's total hides a raised balance | Nothing alters a stored row of bare shards |
+| A page of balances has unbounded work | Only entries are weighed, and the ledgers are small |
+| A closed exception reopens after a move | Not planted apart. It has the same cause and the same check as being listed twice |
+
+Other planted bugs took these many seeds: half a key's life 2, twice its life 2, a jump that ages keys 3, no window 2, a fact that waits for ever
+162, one that is given up early 10, no repayment 62, the last note winning 1, nothing overdue 1, an unbalanced payment 6, a late capture while time
+lags 8, and a stale fact under a reused key 2.
+
+## Mutants
+
+Bugs that we choose show only what we thought of. So a small program changed the compiled code of `shard` and `gateway` at one place each: it forced a
+branch, dropped a call or a store, or swapped `min` and `max`. It left out the code for old formats, fetching ahead and most of mending.
+
+Of 747 mutants drawn from 2,984, the first version of the bare seeds caught 413 within 600 seeds. Half of those took at most 2 seeds, and nine in ten at
+most 14. We read the other 334. Most change only speed, a text, an old release's rules, a limit, or what follows a forced quorum. The rest showed real gaps:
+
+- The simulations did not enter the gateway where the API does, so a retry never joined its first attempt.
+- No debt was left for the janitor, since the last payouts repaid it.
+- No charge was slow, labelled or untrusted, no dispute had times, no list had an end, and no feed was rewound.
+
+We also gave the 334 to the old simulation before trusting its removal. In 3,000 seeds it caught 16, and timed out on 3 more. Most needed many debits and
+reads on one nearly empty account, so the scramble was added. We planted eight of the 16 again, and seven are now caught, in 1 to 1,353 seeds. **The eighth, a
+debit on a home whose slot is leaving, passed 3,000 seeds**, where the old simulation took 1,025. Nothing checks the order of a payment's refunds any
+more, which no promise covers. We did not try the others again.
+
+A fresh sample was then run against the improved seeds. They caught 116 of 204, half within 2 seeds and nine in ten within 32, and one more gave no verdict.
+That is 57%, against 55% before, so the gaps that we closed were a small share. Besides the kinds above, the 87 that passed include the recount of a snapshot, the
+chain of hashes, and the rule that doubts an old charge under a reused key. The model has no rule for those.
+
+## Wrong guesses
+
+- **That a payment's excess could be matched by its number.** The new excess was 1,001, and so was the old text's sum of refunds. A closed exception hid the
+  next one for 638 seeds, until the match took the word before the number too.
+- **That a replayed refusal shows a key to be remembered.** A key's second life can have the same refusal, byte for byte.
+- **That random cuts would find the revoked key.** They passed 600 seeds. It took a true partition, with both sides cut off from each other's shards.
+- **That a small ledger needs no age.** Facts under a reused key were first doubted by the payment's date alone, and a jump of a year made a new ledger look old.
+
+## The suite's time
+
+The whole suite took 13 min 51 s on a virtual machine of 2 cores, and 21 minutes of CPU. That machine has no browser or HAProxy, so their tests were skipped.
+
+| Tried | Result |
+|---|---|
+| Building two modules at once | No gain |
+| Compiling inside Maven's own JVM | 236 s of CPU for 319. Kept, and it applies when Maven runs on JDK 25 |
+| Running the server's test classes at once | Kept |
+| Starting test nodes from a class archive | 1.5 s of CPU for 2.1, or 1.25 with a cache of compiled code. Not adopted |
+| Bare shards in place of the ledger's simulation | About 17 s for 45 |
+
+**It does not yet pass in 10 minutes on 2 cores.**
