@@ -77,7 +77,8 @@ public final class NodeReconciler {
 
     private List<Integer> shardsBehind() {
         ClusterMap map = node.map();
-        return hosts.all().stream().filter(host -> {
+        // A forced quorum can bring back a map from before a shard was added.
+        return hosts.all().stream().filter(host -> host.number() < map.placements().size()).filter(host -> {
             Placement placement = map.placements().get(host.number());
             return !host.replica().status().caughtUp() && placement.members().contains(node.self())
                     && placement.goal().contains(node.self());

@@ -55,7 +55,7 @@ final class ShardReconciler {
 
     /** Takes at most one step. A replica that is not trusted first hands over, if any other is fit to lead. */
     CompletableFuture<?> tend(boolean trusted) {
-        if (replica.status().phase() != ReplicaStatus.Phase.LEADING) {
+        if (replica.status().phase() != ReplicaStatus.Phase.LEADING || shard >= node.map().placements().size()) {
             followedNanos = loop.nanoTime();
             probation.restart();
             return DONE;
