@@ -20,7 +20,7 @@ cores. Runs are single unless two values are given. They show large effects only
 The cache saved half of the quick compiler's time and none of the optimizing compiler's: 13.9 and 14.4 s with it, against 12.6
 and 12.0 without.
 
-**The cache is not used.** It fits one JDK build and the jars' modification times, so one from the release would seldom be
+**The cache is not used,** though [an archive of classes](#an-archive-of-classes) now is. It fits one JDK build and the jars' modification times, so one from the release would seldom be
 accepted, and each machine would have to train its own. There is no good moment for that:
 
 - Before the first start, it doubles that wait, and leaves the node with no cache after an upgrade.
@@ -65,6 +65,58 @@ Batched payments flat out on three one-core nodes with no rehearsal, for 45 s, o
 Lower limits halve the compiler's work. But the machine was plainly faster during the run at 18.7, and the only run that lay between two
 with the present limits cost a tenth more. A node warms up once and pays for its inlining for ever, so the limits stay until
 quieter machines show otherwise.
+
+## A second look, on separate machines
+
+Three one-core virtual machines ran the mix through the client. They were slow that hour, and differed by twofold among themselves.
+
+### An archive of classes
+
+All three were killed together and started with an empty page cache, under 6,000 payments a second. Each row is one run but for the first two.
+
+| | seconds until the three listened | until the first answers |
+|---|---|---|
+| Nothing | 10, 12, 20; 12, 13, 20 | 17; 23 |
+| The ahead-of-time cache, trained for 50 s and assembled in 16-27 s | 5, 6, 12; 6, 6, 13 | 22; 21 |
+| The same without its profiles | 7, 8, 14 | 13 |
+| The same with only the quick compiler | 3, 5, 8 | 10 |
+
+The cache halves a start, and most of that is classes, not profiles. It does not show in the time to the first answers. Those wait
+for the log's replay, which took about 9 s in the run that we read, and is as long as the way back to the last checkpoint. **So the goal of 10 s is missed, and the lever is a
+shorter replay.**
+
+Classes need no training. The JVM can list those that a real run loads, and a second JVM archives them in a few seconds and under 200 MB, without
+running any of them. The launcher does that in the background. With a long log to read as well, nodes then listened after 9-13 s against 15-19, and
+in a second turn after 15-19 s against 20 on the one node that finished in time. Linking the classes ahead as well made commands no faster than with no archive.
+
+**The first version stopped nodes for good.** The archive was made with default options, a node's own then gained `--finalization=disabled`, and the JVM
+accepted the archive and failed in Netty's allocator. We had assumed that it checks whatever matters. The archive is now made with the node's own switches,
+is named by them, and a test starts a node from one.
+
+### The compiler's limits
+
+Each node had other options, and they were rotated over three runs, so that machines and moments cancel out.
+
+| | C2's seconds in 110 s of the mix | of those, in the last 20 s | the loop's seconds in the last 20 s | the loop's in 25 s of batches |
+|---|---|---|---|---|
+| **Inlining at 120 and 1000** | 19.7, 14.1, 18.8 | 3.1, 1.3, 2.9 | 6.6, 4.1, 5.8 | 7.6, 9.0, 8.0 |
+| 80 and 500 | 14.3, 11.9, 13.1 | 0.4, 0.2, 0.3 | 5.8, 4.0, 5.0 | 8.4, 9.2, 9.4 |
+| No uncommon traps | 15.2, 13.8, 17.7 | 2.7, 0.4, 2.9 | 7.0, 3.8, 6.6 | |
+
+Lower limits end the compiler's work within a minute and a half, and cost the mix nothing. But batches may cost a tenth more, as they did before. Those three runs were
+disturbed, since the generator began late, so this is weak evidence; the limits stay because the main job must not get slower.
+
+### One node restarts
+
+At 5,000 payments a second the p99 of each second was usually 50 to 150 ms. In the ten seconds after a restarted node was healthy, the worst was:
+
+| | healthy after, s | worst p99, ms | seconds over 200 ms |
+|---|---|---|---|
+| With a rehearsal, and inlining at 80 and 500 | 50, 50 | 782, 393 | 8, 1 |
+| With none | 21, 39, 32 | 411, 319, 299 | 4, 2, 1 |
+
+The second row was an accident: in a later build the nodes decided against a rehearsal. They were not healthy until they had caught up, and that warmed
+them as well as a rehearsal did. Neither meets the goal of twice the usual p99. It suggests that a restart under load needs no rehearsal at all.
 
 ## Idling
 
