@@ -115,7 +115,7 @@ At 5,000 payments a second the p99 of each second was usually 50 to 150 ms. In t
 | With a rehearsal, and inlining at 80 and 500 | 50, 50 | 782, 393 | 8, 1 |
 | With none | 21, 39, 32 | 411, 319, 299 | 4, 2, 1 |
 
-The second row was an accident: in a later build the nodes decided against a rehearsal. They were not healthy until they had caught up, and that warmed
+The second row was an accident: in a later build the nodes decided against a rehearsal, probably because they asked their neighbours before the links were up. They were not healthy until they had caught up, and that warmed
 them as well as a rehearsal did. Neither meets the goal of twice the usual p99. It suggests that a restart under load needs no rehearsal at all.
 
 ## Idling
