@@ -40,8 +40,17 @@ parts of the node changed between the two builds, so only the front's columns ar
 So single requests cost the front half as much, and streams a fifth less. For batches no gain is shown. The kernel still takes 29-45 µs for a
 payment of single requests, about twice the front. The goal of a few hundred bytes for a request is missed: one takes about 2 KB.
 
-The machines were too unsteady to time each step, so the first two are given as the front's Java over the kernel's time in one profile each: 1.17
-at the start, 0.68 with the new parsers and writer, and 0.49 with the new sockets.
+The parsers and the writer were not alternated by themselves. In one profile each, the front's Java fell from 1.17 of the kernel's time to 0.68 with them.
+
+The sockets replace a library's plumbing, so they had to show a gain of their own. Three runs each, one after the other, showed none: 106-125 µs for a
+payment against 109-163 with Netty's channels, on a machine whose speed kept changing. So the two builds, which differed in nothing else, were run side
+by side on one machine, four times, and swapped cores each time. That was in plain text; through TLS they were not compared.
+
+| The mix as single requests, flat out | Netty's channels | Our sockets |
+|---|---|---|
+| Payments a second | 8,400-9,600 | 9,700-11,000 |
+| The node's CPU for a payment | 128-145 µs | 104-124 µs |
+| The front's Java in that | 35-40 µs | 27-33 µs |
 
 The batch's result led to one more step, which is not in the table above. In a loop over one batch, three times in turn:
 
