@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
@@ -294,6 +295,11 @@ public final class Shard {
         return keyed.apply(command);
     }
 
+    /** A slot in doubt may turn out to be another shard's, which would never hear of what was opened or given here. */
+    private Reply asUndoubtedHome(String account, Supplier<Reply> command) {
+        return header.follows(RuleVersion.V0_4) && lost.inDoubt() ? lost.doubts() : mending.asHome(account, command);
+    }
+
     private Reply apply(Command command) {
         return switch (command) {
             case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
@@ -319,9 +325,7 @@ public final class Shard {
                 apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, aids));
             case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
                 spans.admit(aids);
-                // The slot may turn out to be another shard's, which would never hear of the account.
-                if (header.follows(RuleVersion.V0_4) && lost.inDoubt()) yield lost.doubts();
-                yield mending.asHome(definition.id(), () -> orders.create(definition, aids));
+                yield asUndoubtedHome(definition.id(), () -> orders.create(definition, aids));
             }
             case Command.NotifyUnknown(String id, Fact fact) ->
                 anomalies.flag(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
@@ -333,14 +337,14 @@ public final class Shard {
                 oldParked.unpark(RowKeys.key(key), facts, unmatched);
                 yield Reply.OK;
             }
-            case Command.Join(String account, int shard) -> mending.asHome(account, () -> spans.join(account, shard));
-            case Command.Invite(String id, int shard) -> mending.asHome(id, () -> spans.invite(id, shard));
+            case Command.Join(String account, int shard) -> asUndoubtedHome(account, () -> spans.join(account, shard));
+            case Command.Invite(String id, int shard) -> asUndoubtedHome(id, () -> spans.invite(id, shard));
             case Command.Open(Aid.Opening opening) -> {
                 spans.admit(List.of(opening));
                 yield Reply.OK;
             }
             case Command.Gather gather -> spans.gather(gather);
-            case Command.Ask ask -> mending.asHome(ask.need().account(), () -> spans.ask(ask));
+            case Command.Ask ask -> asUndoubtedHome(ask.need().account(), () -> spans.ask(ask));
             case Command.Repay repay -> mending.asHome(repay.account(), () -> spans.repay(repay));
             case Command.Retire(String account, Link link) -> spans.retire(account, link);
             case Command.Freeze(String id, Reply.Part part) -> mending.asHome(id, () -> spans.freeze(id, part));

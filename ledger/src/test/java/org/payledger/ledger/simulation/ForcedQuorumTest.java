@@ -51,7 +51,8 @@ final class ForcedQuorumTest {
 
     @Test
     void slotsThatMovedManyTimesInTheLostTimeGetOneOwner() {
-        play(LongStream.range(0, SEEDS / 2), seed -> new Story(seed, true));
+        // In the last, a former home gives rights that arrive after the mending.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898)), seed -> new Story(seed, true));
     }
 
     private static void play(LongStream seeds, LongFunction<Story> story) {
