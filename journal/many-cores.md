@@ -83,6 +83,21 @@ On separate four-core machines, the default was a young generation of 1 GB. Its 
 left the heap. With 128 MB most were 5 ms, so the launcher now sizes it for G1 as it did for the serial collector. ZGC with a 1 GB heap
 had a p99 of 41-87 ms over four steps there, against G1's 44-286, in one run each. That deserves a proper trial.
 
+### Shards on three machines
+
+`init` gave three machines three shards, so that each led one. On one core that is the wrong way round: every node applies everything anyway,
+and with one shard a payment is one command and one fsync, not two.
+
+| one run each, batched | one shard | three shards |
+|---|---|---|
+| One core, flat out, on three earlier sets of machines | 68,000; 81,000; 101,000 | 59,000; 76,000; 54,000 |
+| One core, flat out, on a fourth set where the bare prototype took 118,000 | 92,000 | 68,000 |
+| There, at 25,000 a second: p50, p99 | 41, 172 ms | 160, 451 ms |
+| Four cores, flat out | 186,000 | 281,000 |
+
+`init` cannot know the machines' cores. Small machines are the ledger's purpose, and shards can be added but not removed, so three nodes
+now get one shard, like every other cell.
+
 ## What is left
 
 At 120,000 payments a second, 45% of the nodes' CPU is in the calls that read, write and poll sockets, and the generator pays about as much

@@ -52,11 +52,11 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
     }
 
     /**
-     * One for each cell, so that no node holds two replicas. A single cell gets one for each of three nodes to lead.
+     * One for each cell, so that no node holds two replicas. Four or five nodes get three, so that none is idle.
      * Shards can be added but not removed, and each one thins every node's batches.
      */
     public static int defaultShards(int nodes) {
-        return nodes < 6 ? Math.min(nodes, 3) : nodes / 3;
+        return nodes == 4 || nodes == 5 ? 3 : Math.max(1, nodes / 3);
     }
 
     /** The first map of a cluster: every node is active, and every shard is at its goal. */

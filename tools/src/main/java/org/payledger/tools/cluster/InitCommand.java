@@ -42,8 +42,8 @@ public final class InitCommand implements Callable<Integer> {
     /** Says what was written, and what to do next. */
     public static void report(PrintWriter out, ClusterDirectory directory, ClusterMap map,
             ClusterDirectory.Security security) {
-        out.printf("Wrote a cluster of %d nodes and %d shards, with %s.%n", map.members().size(),
-                map.placements().size(),
+        out.printf("Wrote a cluster of %d nodes and %d %s, with %s.%n", map.members().size(),
+                map.placements().size(), map.placements().size() == 1 ? "shard" : "shards",
                 describeReplicas(map));
         for (Member member : map.members())
             out.printf("  %s  %s%n", directory.root().resolve("node-" + member.id()), member.url());

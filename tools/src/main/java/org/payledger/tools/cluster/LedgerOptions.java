@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 public final class LedgerOptions {
     public static final String REPLICAS = "Copies of each shard: 3 or 5. Default: 3, or 1 on one node.";
 
-    @Option(names = "--shards", paramLabel = "N", description = "Default: one for every three nodes, or 3 below six nodes; for `up`, one or more a node.")
+    @Option(names = "--shards", paramLabel = "N", description = "Default: one for every three nodes, or 3 for four or five; for `up`, one or more a node. A shard uses one core of each of its nodes.")
     private @Nullable Integer shards;
 
     @Option(names = "--replicas", paramLabel = "N", description = REPLICAS)
