@@ -51,6 +51,9 @@ The price is paid when all replicas start together: 15 million accounts take 9.7
 | No compression for a resident table's runs | Native code, nearly all compression, had been 15% of opening accounts. Not measured again. |
 | Visiting every table once a second, not for each entry | Not measured. It is about a hundred cache lines an entry, by count. |
 
+At b6fccfd, two minutes with the default settings gave 69,400 payments a second with 200,000 customers and 69,800 with a million, against TigerBeetle's 56,700 (one run each).
+One machine was full while the others idled for a quarter of the time. Half an hour earlier the same three had reached 111,000 for 20 seconds.
+
 What is left on those machines, of a node's Java: look-ups and writes on the loop 17%, flushes 12%, half of which is the kernel's fresh pages, and compressing the journal 4%.
 
 **With 400 million keys a new payment costs twice what it does on an empty ledger**, where the goal was a fifth more. Of the profile, filters were 14%, one merge 14% and false reads 6%.
