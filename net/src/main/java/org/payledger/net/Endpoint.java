@@ -25,6 +25,7 @@ final class Endpoint {
     private static final long MAX_UNSENT_BYTES = 128L << 20;
     /** A link may always queue this much, so that others' backlogs cannot crowd out its heartbeats. */
     private static final int ASSURED_BYTES = 64 << 10;
+    private static final int UNPACED_PEERS = 4;
 
     private final Mesh mesh;
     private final int index;
@@ -33,6 +34,7 @@ final class Endpoint {
     private final Set<Link> watched = new LinkedHashSet<>();
     private final PendingCalls calls;
     private final Pacer pacer;
+    private int peers;
     private long unsentBytes;
     private long nextWarningNanos;
     private boolean ticking;
@@ -52,6 +54,11 @@ final class Endpoint {
 
     Pacer pacer() {
         return pacer;
+    }
+
+    /** With only a few peers, the loop's turns are far enough apart to bound its packets. */
+    boolean needsPacing() {
+        return peers > UNPACED_PEERS;
     }
 
     int self() {
@@ -203,7 +210,13 @@ final class Endpoint {
     }
 
     private Link link(int node, boolean bulk) {
-        return links.computeIfAbsent(bulk ? ~node : node, _ -> new Link(this, node, bulk));
+        Link link = links.get(bulk ? ~node : node);
+        if (link == null) {
+            link = new Link(this, node, bulk);
+            links.put(bulk ? ~node : node, link);
+            if (!bulk && node != self()) peers++;
+        }
+        return link;
     }
 
     private final class Answerer implements Network.Responder {

@@ -27,9 +27,8 @@ class PacingTest {
         simulation.network().setSteadyDelay(ofMillis(1).dividedBy(10));
         nodes.forEach(node -> simulation.machine(node.self()).setTurnDelay(ofMillis(1).dividedBy(100)));
         nodes.getFirst().serve(Service.SHARD, (_, request, responder) -> responder.reply(request));
-        IntStream.rangeClosed(1, CALLERS).forEach(this::call);
+        nodes.forEach(from -> nodes.forEach(to -> from.send(to.self(), Service.RAFT, new byte[1])));
         scheduler.runFor(ofSeconds(1));
-        waits.clear();
     }
 
     @Test
