@@ -32,6 +32,11 @@ public record ReplicaStatus(Phase phase, int leader, List<Integer> members, long
         members = List.copyOf(members);
     }
 
+    /** Whether it has yet to read its files. */
+    public boolean isOpening() {
+        return phase == Phase.CATCHING_UP && members.isEmpty();
+    }
+
     public boolean caughtUp() {
         return phase == Phase.FOLLOWING || phase == Phase.LEADING;
     }

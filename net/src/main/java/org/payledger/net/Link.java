@@ -97,7 +97,8 @@ final class Link {
         outboxBytes += message.size();
         outbox.add(message);
         if (connection != null) {
-            boolean paced = endpoint.needsPacing() && !bulk && !connection.isLoopback() && outboxBytes < FULL_PACKET_BYTES
+            boolean paced = endpoint.needsPacing() && !bulk && !connection.isLoopback()
+                    && outboxBytes < FULL_PACKET_BYTES
                     && (message.kind() == Message.Kind.REQUEST || message.isAnswer());
             if (!paced) flushSoon();
             else if (outbox.size() == 1) endpoint.pacer().enqueue(this);

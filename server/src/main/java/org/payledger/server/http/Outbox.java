@@ -22,7 +22,8 @@ final class Outbox {
     /** A chunk's size is written last, so it always takes eight hex digits. */
     private static final int CHUNK_HEAD_BYTES = 10;
     /** How long after a write a stream's answers wait at most for the caller. More cores afford more packets. */
-    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8) / Runtime.getRuntime().availableProcessors();
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(8)
+            / Runtime.getRuntime().availableProcessors();
     private static final int FULL_PACKET_BYTES = 60_000;
     private static final int NO_CHUNK = -1;
     private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);

@@ -18,6 +18,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -65,7 +66,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long FIND_LEADER_MILLIS = 1_000;
-    private static final long CATCH_UP_MILLIS = 10_000;
+    private static final long CATCH_UP_MILLIS = 20_000;
     private static final long HAND_OVER_MILLIS = 1_500;
     private static final long CLOSE_MILLIS = 30_000;
     private static final long LAST_CHECKPOINT_MILLIS = 10_000;
@@ -203,15 +204,26 @@ public final class Server implements AutoCloseable {
 
     /**
      * Lets the replicas catch up before clients compete with them. Until then a client is refused at once and tries
-     * another node. A replica that finds no leader is not waited for, since the other shards may be serving.
+     * another node. A replica that finds no leader is not waited for once it has replayed its own log, since the other
+     * shards may be serving.
      */
     private void awaitCatchingUp() {
-        for (long start = System.nanoTime();; LockSupport.parkNanos(MILLISECONDS.toNanos(20))) {
-            long waitedMillis = NANOSECONDS.toMillis(System.nanoTime() - start);
-            boolean behind = node.hosts().all().stream().map(host -> host.replica().status())
-                    .anyMatch(status -> !status.caughtUp()
-                            && (status.leader() != ReplicaStatus.NO_LEADER || waitedMillis < FIND_LEADER_MILLIS));
-            if (!behind || waitedMillis > CATCH_UP_MILLIS || unsupported().isDone()) return;
+        long start = System.nanoTime();
+        long workedNanos = start;
+        for (long appliedBefore = 0;; LockSupport.parkNanos(MILLISECONDS.toNanos(20))) {
+            long now = System.nanoTime();
+            List<ReplicaStatus> behind = node.hosts().all().stream().map(host -> host.replica().status())
+                    .filter(status -> !status.caughtUp()).toList();
+            long applied = behind.stream().mapToLong(ReplicaStatus::appliedIndex).sum();
+            if (applied != appliedBefore || behind.stream()
+                    .anyMatch(status -> status.isOpening() || status.leader() != ReplicaStatus.NO_LEADER)) {
+                workedNanos = now;
+            }
+            appliedBefore = applied;
+            if (behind.isEmpty() || NANOSECONDS.toMillis(now - workedNanos) > FIND_LEADER_MILLIS
+                    || NANOSECONDS.toMillis(now - start) > CATCH_UP_MILLIS || unsupported().isDone()) {
+                return;
+            }
         }
     }
 
