@@ -97,7 +97,8 @@ The second rule bridges moves that both sides have lost. The rest followed:
 - A shard in doubt opens no account, since the slot may be another's. That was a wrong answer with a single move as well.
 
 Then none of 6,000 stories failed, but one of a later 3,000 did. A former home gave rights while in doubt, and they reached their part after the
-mending, which left the account unreadable. A shard in doubt now gives no rights and opens no part either.
+mending, which left the account unreadable. A shard in doubt now gives no rights and opens no part either. One of the next
+8,000 left rights on a part that stayed frozen, so that the whole balance could not be paid out. Such a part is now thawed.
 
 **Still not mended:** moves that 0.3.0 made, of which there is no log; and, by reasoning, a grant or opening from before the loss that a paused
 node delivers after the mending. Claims have a fence against that, and these have none.

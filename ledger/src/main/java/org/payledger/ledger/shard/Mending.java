@@ -114,7 +114,9 @@ final class Mending {
         Link.Frozen frozen = link.frozen();
         boolean stillFrozen = frozen != null && !standing.open() && part.epoch() <= link.epoch()
                 && frozen.sums().equals(part.sums()) && counters.equals(part.counters().mirrored());
-        if (!stillFrozen) frozen = null;
+        // Two memories of one move may add up to rights, and no gather visits a frozen part.
+        boolean hasRights = header.follows(RuleVersion.V0_4) && part.sums().rights(part.counters()).signum() > 0;
+        if (!stillFrozen || hasRights) frozen = null;
         // Only a home posts to owed:, so the sums of any other part of it are final.
         if (home.kind == AccountKind.OWED && header.follows(RuleVersion.V0_4)) {
             frozen = new Link.Frozen(part.sums(), part.lastTime());

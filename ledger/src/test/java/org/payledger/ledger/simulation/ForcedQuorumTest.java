@@ -51,8 +51,9 @@ final class ForcedQuorumTest {
 
     @Test
     void slotsThatMovedManyTimesInTheLostTimeGetOneOwner() {
-        // In the last, a former home gives rights that arrive after the mending.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898)), seed -> new Story(seed, true));
+        // In the last two, a former home's rights arrive after the mending, and a frozen part is left with rights.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898, 32_889)),
+                seed -> new Story(seed, true));
     }
 
     private static void play(LongStream seeds, LongFunction<Story> story) {
