@@ -62,6 +62,7 @@ public final class MedianClock {
      * quorum that an operator has forced may go by one clock, and only while no other is known.
      */
     public OptionalLong microsFor(ClusterMap map, int shard, List<Integer> voters) {
+        if (shard >= map.placements().size()) return OptionalLong.empty();
         Placement placement = map.placements().get(shard);
         int majority = voters.size() / 2 + 1;
         if (voters.size() >= map.replicas()) return microsAmong(voters, majority);
