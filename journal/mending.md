@@ -98,7 +98,9 @@ The second rule bridges moves that both sides have lost. The rest followed:
 
 Then none of 6,000 stories failed, but one of a later 3,000 did. A former home gave rights while in doubt, and they reached their part after the
 mending, which left the account unreadable. A shard in doubt now gives no rights and opens no part either. One of the next
-8,000 left rights on a part that stayed frozen, so that the whole balance could not be paid out. Such a part is now thawed.
+8,000 left rights on a part that stayed frozen, so that the whole balance could not be paid out. Such a part is now thawed. One of the next
+10,000 paid a key twice: a shard that was forced again while in doubt forgot the slots that it had just given up. Each larger run has found
+something, so more are likely at about that rate.
 
 **Still not mended:** moves that 0.3.0 made, of which there is no log; and, by reasoning, a grant or opening from before the loss that a paused
 node delivers after the mending. Claims have a fence against that, and these have none.

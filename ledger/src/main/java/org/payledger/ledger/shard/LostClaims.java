@@ -74,7 +74,9 @@ final class LostClaims {
         if (count == state.forcedQuorums) return;
         Doubt doubt = state.doubt;
         if (count > state.forcedQuorums) {
-            doubt = new Doubt(territory.shard, count, doubt == null ? header.clock : doubt.after(), territory.map());
+            // Slots that it gave up while in doubt still lack their claims, which their owner may ask for again.
+            SlotMap slots = doubt != null && header.follows(RuleVersion.V0_4) ? doubt.slots() : territory.map();
+            doubt = new Doubt(territory.shard, count, doubt == null ? header.clock : doubt.after(), slots);
         }
         save(new Stored(count, doubt));
     }

@@ -51,8 +51,8 @@ final class ForcedQuorumTest {
 
     @Test
     void slotsThatMovedManyTimesInTheLostTimeGetOneOwner() {
-        // In the last two, a former home's rights arrive after the mending, and a frozen part is left with rights.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898, 32_889)),
+        // The last three have a grant that arrives after the mending, a frozen part with rights, and a loss in doubt.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898, 32_889, 43_336)),
                 seed -> new Story(seed, true));
     }
 
