@@ -65,3 +65,13 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Rolling upgrades](rolling-upgrades.md) | One cluster version, and records that gain fields |
 | [Scenarios](scenarios.md) | Scripted accidents, since random faults missed 0.3.0's losses |
 | [Simulating whole nodes](whole-node-simulation.md) | Production nodes on faulty machines, judged by the fault test's model |
+| [Giving up data](giving-up-data.md) | When a node may force a quorum, discard damaged files or drop a voter |
+| [Replicas' digests](replica-digests.md) | Stopping a replica that has diverged |
+| [One judge](one-judge.md) | One model for the fault test and both simulations, and the bugs that it catches |
+| [A node with many cores](many-cores.md) | Separate loops for replicas and callers, a small young generation, and one shard for three machines |
+| [Resident tables](resident-tables.md) | Accounts change in place, outside the heap |
+| [Short forms](short-forms.md) | Short records and rows, and flat notices and reads |
+| [Requests where they lie](requests-in-place.md) | Heads and JSON are read in the bytes that arrived; epoll and BoringSSL gained nothing |
+| [Cheap callers](cheap-callers.md) | What the benchmark, the client and the commands cost |
+| [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
+| [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
