@@ -48,11 +48,19 @@ added up, since the notes began after the view, so it fell back to decoding ever
 | Check a changing sample of the slots in the old way | Not built. A posting that went wrong once would wait for the scrub |
 | Check on the loop, while the bytes are in its cache | Not built. The audit would no longer give way to payments |
 
-The price is that a row is checked as it was given to the store. About a hundred a second are read back; [digests](replica-digests.md) and the scrub cover the rest.
+At first a row was checked only as it was given to the store, and about a hundred a second were read back. [Digests](replica-digests.md) and the scrub were to cover the rest.
 That read-back first raised a false alarm, for an account that was opened after the round's view with no record between.
 
 On three one-core nodes flat out, alternating three times, a record cost 0.38-0.47 µs on each node before (9536c42) and 0.24-0.31 µs after (d84a73b), by the
 audit's own metric. The [shorter records](short-forms.md) and a new store came in between too, so this is not one change's gain.
+
+### Reading every row back after all
+
+A review found that the sample had weakened the audit. With 2,000 other accounts in the round, a balance that changed in the store after its posting was not found,
+whether or not it was posted to again. The test for that had passed only because its round was quiet. The digests hash what is given to the store, so they show
+a lost write only when the row is next used, and never if the fault is in the store's code and every replica shares it. That left the scrub, which takes hours on a large shard.
+
+Every noted row is now looked up, 64 at a time. Only the accounts whose row in the view differs are remembered, and their next note must have replaced that row.
 
 ## Before the rebuild
 

@@ -21,6 +21,11 @@ final class AccountRows {
         }
     }
 
+    /** Null if there is no row, which a note gives as no bytes. */
+    static @Nullable AccountRow decodeNoted(String account, byte @Nullable [] bytes, Findings findings) {
+        return bytes == null || bytes.length == 0 ? null : decode(ROW, account, bytes, findings);
+    }
+
     static void reportUnreadable(String account, Findings findings) {
         findings.addAccount(Finding.Kind.UNREADABLE, account, "has a row that cannot be decoded");
     }

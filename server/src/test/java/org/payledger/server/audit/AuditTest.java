@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.gateway.Gateway;
@@ -290,15 +292,19 @@ class AuditTest {
         }
     }
 
-    @Test
-    void theEndOfAnIntervalNamesABalanceThatDidNotFollowItsEntries() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBalanceThatDidNotFollowItsEntriesIsNamedHoweverBusyTheRound(boolean postedToAgain) {
         try (Watch watch = watch(0, homeOf("c3"))) {
             while (count("scrubs") == 0) {
                 round(watch, 0);
             }
             submit(payment("c3"));
-
             alterRow(0, homeOf("c3"), "c3", sums -> sums.post(-1), counters -> counters);
+            if (postedToAgain) submit(payment("c3"));
+            rig.call(gateway -> CompletableFuture.allOf(IntStream.range(0, 2000)
+                    .mapToObj(i -> gateway.createAccount(new AccountDefinition("n" + i, AccountKind.CUSTOMER, "USD", 1, 0)))
+                    .toArray(CompletableFuture[]::new)));
             round(watch, 0);
             assertThat(brief(watch.allFindings())).containsExactly("0 BALANCE account c3");
         }

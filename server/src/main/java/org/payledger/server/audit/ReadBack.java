@@ -1,0 +1,78 @@
+package org.payledger.server.audit;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.store.Slice;
+import org.payledger.ledger.shard.AccountRow;
+import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.StoreReader;
+import org.payledger.ledger.store.Table;
+
+/**
+ * Checks that the store kept each account row that it was given: the row is either in the view, or is what the account's
+ * next note replaced. A store that loses a write may do so on every replica, and their digests would then agree.
+ */
+final class ReadBack {
+    private static final int PREFETCHED = 64;
+
+    private final StoreReader end;
+    private final Findings findings;
+    private final RowNotes note;
+    private final RowNotes ahead;
+    private final RowNotes earlier;
+    private final StoredAccount names;
+    /** By key, the start of an account's latest note, if the view has another row. Most accounts have only one note. */
+    private final Map<ByteBuffer, Integer> unseen = new HashMap<>();
+    private final ByteBuffer noteKey;
+    private final Slice held = new Slice();
+    private byte[] key = {};
+
+    ReadBack(Encoder notes, StoreReader end, Findings findings) {
+        this.end = end;
+        this.findings = findings;
+        note = new RowNotes(notes);
+        ahead = new RowNotes(notes);
+        earlier = new RowNotes(notes);
+        names = new StoredAccount(findings);
+        noteKey = ByteBuffer.wrap(note.bytes);
+    }
+
+    void check() {
+        Keys window = new Keys();
+        do {
+            window.clear();
+            while (window.count() < PREFETCHED && ahead.next())
+                window.add(ahead.bytes, ahead.keyAt, ahead.keyLength);
+            end.prefetch(Table.ACCOUNTS, window);
+            for (int i = 0; i < window.count() && note.next(); i++)
+                follow();
+        } while (window.count() == PREFETCHED);
+        unseen.values().forEach(start -> compare(earlier.moveTo(start), end.get(Table.ACCOUNTS, earlier.key())));
+    }
+
+    private void follow() {
+        Integer previous = unseen.remove(noteKey.limit(note.keyAt + note.keyLength).position(note.keyAt));
+        if (previous != null && !earlier.moveTo(previous).newRowIs(note.bytes, note.oldAt, note.oldLength))
+            compare(earlier, note.oldRow());
+        if (key.length < note.keyLength) key = new byte[2 * note.keyLength];
+        System.arraycopy(note.bytes, note.keyAt, key, 0, note.keyLength);
+        if (!end.find(Table.ACCOUNTS, key, note.keyLength, held) || !note.newRowIs(held.bytes, held.offset, held.length))
+            unseen.put(noteKey.slice(), note.start);
+    }
+
+    /**
+     * Only figures count. A note may be later than the view, if no record came between, and a row whose figures are zero
+     * may have been deleted.
+     */
+    private void compare(RowNotes noted, byte @Nullable [] stored) {
+        String account = names.name(noted.bytes, noted.keyAt, noted.keyLength).name();
+        AccountRow given = AccountRows.decodeNoted(account, noted.newRow(), findings);
+        AccountRow kept = AccountRows.decodeNoted(account, stored, findings);
+        if (given == null || (kept == null && Figure.ALL.stream().allMatch(figure -> figure.in(given).signum() == 0)))
+            return;
+        Tallies.check(account, null, given, kept, findings);
+    }
+}
