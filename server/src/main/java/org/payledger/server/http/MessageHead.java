@@ -17,7 +17,8 @@ final class MessageHead implements Head {
     /** What RFC 3986 allows in a host and its port. */
     private static final boolean[] HOST = visibleExcept("\"#/<>?@\\^`{|}");
     private static final byte[] VERSION = " HTTP/1.".getBytes(ISO_8859_1);
-    private static final int MOST_LENGTH_DIGITS = 18;
+    /** One more digit could overflow a length that is this large. */
+    private static final long FULL_LENGTH = Long.MAX_VALUE / 10;
 
     private final byte[] bytes;
     private final int start;
@@ -122,10 +123,10 @@ final class MessageHead implements Head {
             if (coding.equalsIgnoreCase("chunked")) return CHUNKED;
             throw Problem.invalid("the header Transfer-Encoding may only be chunked");
         }
-        if (value != 0 && (length(value) == 0 || length(value) > MOST_LENGTH_DIGITS)) throw malformed();
+        if (value != 0 && length(value) == 0) throw malformed();
         long length = 0;
         for (int at = offset(value), end = at + length(value); at < end; at++) {
-            if (!isDigit(bytes[at])) throw malformed();
+            if (!isDigit(bytes[at]) || length >= FULL_LENGTH) throw malformed();
             length = 10 * length + (bytes[at] - '0');
         }
         return length;

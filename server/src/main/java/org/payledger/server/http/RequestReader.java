@@ -17,7 +17,8 @@ final class RequestReader extends Unparsed {
         HEAD, BODY, CHUNK_SIZE, CHUNK, CHUNK_END, TRAILER
     }
 
-    private static final int MOST_SIZE_DIGITS = 15;
+    /** One more digit would overflow a size that is this large. */
+    private static final long FULL_SIZE = 1L << 59;
 
     private Next next = Next.HEAD;
     /** What is left of the body or the chunk, or how much of the trailers has been skipped. */
@@ -106,7 +107,7 @@ final class RequestReader extends Unparsed {
     private long chunkSize() {
         long size = 0;
         int at = start;
-        for (; HexFormat.isHexDigit(bytes[at]) && at - start < MOST_SIZE_DIGITS; at++) {
+        for (; HexFormat.isHexDigit(bytes[at]) && size < FULL_SIZE; at++) {
             size = size << 4 | HexFormat.fromHexDigit(bytes[at]);
         }
         if (at == start) throw MessageHead.malformed();
