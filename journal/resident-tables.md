@@ -63,7 +63,10 @@ The earlier figure of 21-24% had a fifth of the keys, and an empty ledger that c
 
 **That a direct buffer for each chunk would cost nothing.** The first version was slower than the old store in `CostTrial`: 4.5 µs against 3.4. Each access checked a
 buffer, its segment and its arena, so a loop of loads kept few in flight, and took 65 to 100 ns a row. With plain addresses, and the addresses worked out before the loop, the
-trial took 3.6 µs against 4.4 for the buffers, side by side. The price is that `Memory` checks no bounds. The old store still took 3.0 there, since that trial holds no view and its accounts fit one memtable.
+trial took 3.6 µs against 4.4 for the buffers, side by side. The old store still took 3.0 there, since that trial holds no view and its accounts fit one memtable.
+
+**That plain addresses meant no bounds checks.** They had none at first. A chunk's size now lies beside its address, in the cache line that is loaded anyway, and each
+access to an entry, a key list or the undo log is checked against it. The check cannot tell one entry from its neighbour in a chunk.
 
 **That storing accounts sooner would help.** Storing an account missed the caches again, 2.8% of a node. With 64 loaded accounts in place of 512 that fell to 1.0%, but the rate
 was 92-96,000 a second against 102-111,000 (one run each, on machines that drift by as much). It was left at 512.

@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
-import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.shard.AccountRow;
 import org.payledger.ledger.store.Keys;
+import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
@@ -59,7 +59,8 @@ final class ReadBack {
             compare(earlier, note.oldRow());
         if (key.length < note.keyLength) key = new byte[2 * note.keyLength];
         System.arraycopy(note.bytes, note.keyAt, key, 0, note.keyLength);
-        if (!end.find(Table.ACCOUNTS, key, note.keyLength, held) || !note.newRowIs(held.bytes, held.offset, held.length))
+        if (!end.find(Table.ACCOUNTS, key, note.keyLength, held)
+                || !note.newRowIs(held.bytes, held.offset, held.length))
             unseen.put(noteKey.slice(), note.start);
     }
 

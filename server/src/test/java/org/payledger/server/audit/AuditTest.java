@@ -19,8 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.gateway.Gateway;
@@ -303,7 +303,8 @@ class AuditTest {
             alterRow(0, homeOf("c3"), "c3", sums -> sums.post(-1), counters -> counters);
             if (postedToAgain) submit(payment("c3"));
             rig.call(gateway -> CompletableFuture.allOf(IntStream.range(0, 2000)
-                    .mapToObj(i -> gateway.createAccount(new AccountDefinition("n" + i, AccountKind.CUSTOMER, "USD", 1, 0)))
+                    .mapToObj(i -> gateway
+                            .createAccount(new AccountDefinition("n" + i, AccountKind.CUSTOMER, "USD", 1, 0)))
                     .toArray(CompletableFuture[]::new)));
             round(watch, 0);
             assertThat(brief(watch.allFindings())).containsExactly("0 BALANCE account c3");

@@ -59,7 +59,8 @@ class HttpServerTest extends ServerFixture {
     @Test
     void readsLengthsThatArePaddedWithZeros() {
         Wire wire = connect();
-        assertThat(wire.send("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: %020d\r\n\r\nab".formatted(2)).read().body()).isEqualTo("ab");
+        assertThat(wire.send("POST /echo HTTP/1.1\r\nHost: t\r\nContent-Length: %020d\r\n\r\nab".formatted(2)).read()
+                .body()).isEqualTo("ab");
         wire.send("POST /echo HTTP/1.1\r\nHost: t\r\nTransfer-Encoding: chunked\r\n\r\n");
         assertThat(wire.send("%016x\r\nc\r\n%016x\r\n\r\n".formatted(1, 0)).read().body()).isEqualTo("c");
     }

@@ -82,7 +82,7 @@ final class Entries {
         int needed = KEY + key.length + stored;
         int size = (needed + room + ALIGNMENT - 1) & -ALIGNMENT;
         if (used + size + TAIL_BYTES > last.size) addChunk(size + TAIL_BYTES);
-        long at = last.address + used;
+        long at = chunks.address(chunks.count() - 1, used, size);
         Memory.putLong(at, header);
         Memory.putInt(at + LENGTHS, lengths(valueLength, size - needed));
         Memory.put(at + KEY, key.bytes, key.offset, key.length);
@@ -96,7 +96,7 @@ final class Entries {
 
     /** One above the usual size holds a single entry. */
     private void addChunk(int minBytes) {
-        Memory.putLong(last.address + used, 0);
+        Memory.putLong(chunks.address(chunks.count() - 1, used, Long.BYTES), 0);
         bytes += last.size - used;
         last = chunks.add(chunks.count() < SMALL_CHUNKS ? minBytes : Math.max(minBytes, ChunkPool.LARGE_BYTES));
         used = 0;
@@ -111,9 +111,10 @@ final class Entries {
         long at = place(address);
         long header = Memory.getLong(at);
         int keyLength = keyLength(header);
+        int valueLength = valueLength(Memory.getInt(at + LENGTHS));
         long next = undo.newestMark() == UndoLog.LOADED
                 ? undo.position() << STAMP_SHIFT | FIRST
-                : undo.append(header, at + KEY + keyLength, valueLength(Memory.getInt(at + LENGTHS))) << STAMP_SHIFT;
+                : undo.append(header, place(address, KEY + keyLength, valueLength), valueLength) << STAMP_SHIFT;
         VarHandle.releaseFence();
         Memory.putLong(at, next | keyLength);
         VarHandle.storeStoreFence();
@@ -131,7 +132,7 @@ final class Entries {
         if (isGarbage != wasDeleted) garbageBytes += (isGarbage ? 1L : -1L) * (KEY + key.length + capacity);
         if (fits) {
             Memory.putInt(at + LENGTHS, lengths(valueLength, capacity - stored));
-            Memory.put(at + KEY + key.length, value, valueOffset, stored);
+            Memory.put(place(address, KEY + key.length, stored), value, valueOffset, stored);
             return address;
         }
         int moved = append(Memory.getLong(at), key, value, valueOffset, valueLength);
@@ -142,15 +143,17 @@ final class Entries {
 
     /** Copies an entry's value as it was at a mark to a row. Returns false if the key had not been written by then. */
     boolean readValue(int address, long mark, Row row) {
-        for (long at = place(address);;) {
+        for (int entry = address;;) {
+            long at = place(entry);
             long header = Memory.getLong(at);
             VarHandle.acquireFence();
             if ((header & MOVED) != 0) {
-                at = place((int) (header >>> STAMP_SHIFT));
+                entry = (int) (header >>> STAMP_SHIFT);
             } else if (header >>> STAMP_SHIFT >= mark) {
                 return readUndone(header, mark, row);
             } else {
-                row.copyValueFrom(at + KEY + keyLength(header), valueLength(Memory.getInt(at + LENGTHS)));
+                int length = valueLength(Memory.getInt(at + LENGTHS));
+                row.copyValueFrom(place(entry, KEY + keyLength(header), length), length);
                 // The writer changes the header before it changes a value that a mark sees.
                 VarHandle.acquireFence();
                 if (Memory.getLong(at) == header) return true;
@@ -166,23 +169,22 @@ final class Entries {
     }
 
     void readKey(int address, Row row) {
-        long at = place(address);
-        row.keyLength = keyLength(Memory.getLong(at));
+        row.keyLength = keyLength(address);
         if (row.key.length < row.keyLength) row.key = Bytes.atLeast(row.key, row.keyLength);
-        Memory.get(at + KEY, row.key, row.keyLength);
+        Memory.get(place(address, KEY, row.keyLength), row.key, row.keyLength);
     }
 
     /** The value of an entry that never changes, without a copy. */
     ByteBuffer valueInPlace(int address) {
         long at = place(address);
-        return Memory.slice(at + KEY + keyLength(Memory.getLong(at)), valueLength(Memory.getInt(at + LENGTHS)))
-                .asByteBuffer();
+        int length = valueLength(Memory.getInt(at + LENGTHS));
+        return Memory.slice(place(address, KEY + keyLength(Memory.getLong(at)), length), length).asByteBuffer();
     }
 
     boolean hasKey(int address, Probe key) {
-        long from = place(address) + KEY;
         int length = key.length;
-        if (keyLength(Memory.getLong(from - KEY)) != length) return false;
+        if (keyLength(address) != length) return false;
+        long from = place(address, KEY, Math.max(length, Long.BYTES));
         if (length <= Long.BYTES) return length == 0 || prefixAt(from, length) == (key.prefix ^ Long.MIN_VALUE);
         int lastWord = length - Long.BYTES;
         for (int i = 0;; i = Math.min(i + Long.BYTES, lastWord)) {
@@ -227,7 +229,7 @@ final class Entries {
     void prefetch(int[] addresses, int from, int to, long[] scratch) {
         int count = 0;
         for (int i = from; i < to; i++) {
-            long at = place(addresses[i]);
+            long at = place(addresses[i], 0, TAIL_BYTES);
             scratch[count++] = at;
             scratch[count++] = at + (room == 0 ? 56 : 48);
             if (room > 0) scratch[count++] = at + 96;
@@ -241,9 +243,10 @@ final class Entries {
 
     /** Four bytes of the key, padded with zeros, as an unsigned number. */
     long digit(int address, int depth) {
-        long at = place(address);
-        int left = keyLength(Memory.getLong(at)) - depth;
-        return left <= 0 ? 0 : prefixAt(at + KEY + depth, Math.min(left, Long.BYTES)) >>> Integer.SIZE;
+        int left = keyLength(address) - depth;
+        return left <= 0
+                ? 0
+                : prefixAt(place(address, KEY + depth, Long.BYTES), Math.min(left, Long.BYTES)) >>> Integer.SIZE;
     }
 
     /** One to eight bytes, padded with zeros, as a big-endian number. */
@@ -255,8 +258,15 @@ final class Entries {
         chunks.recycle();
     }
 
+    /** Where an entry lies, for reading its header and lengths. */
     private long place(int address) {
-        return chunks.address(address >>> OFFSET_BITS) + (long) (address & OFFSET_MASK) * ALIGNMENT;
+        return place(address, 0, KEY);
+    }
+
+    /** Where some bytes of an entry lie. It throws unless they are within its chunk. */
+    private long place(int address, int offset, int length) {
+        return chunks.address(address >>> OFFSET_BITS, (long) (address & OFFSET_MASK) * ALIGNMENT + offset,
+                Math.max(length, 0));
     }
 
     private static int keyLength(long header) {

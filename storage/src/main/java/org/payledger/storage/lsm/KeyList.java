@@ -50,7 +50,7 @@ final class KeyList extends Counted {
     }
 
     private long placeOf(int index) {
-        return chunks.address(index / CHUNK_ITEMS) + (long) (index % CHUNK_ITEMS) * Long.BYTES;
+        return chunks.address(index / CHUNK_ITEMS, (long) (index % CHUNK_ITEMS) * Long.BYTES, Long.BYTES);
     }
 
     /** How many of the first {@code count} keys {@link #sorted(int)} has yet to sort. */

@@ -5,8 +5,9 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
 /**
- * Reads and writes the {@link ChunkPool}'s memory by address. Nothing here checks that an address lies in a chunk. A
- * buffer for each chunk would, but its own fields cost further cache misses, and its checks keep few loads in flight.
+ * Reads and writes the {@link ChunkPool}'s memory by address. Callers keep within their chunks: by {@link Chunks#address},
+ * by a check of their own, or by masking an offset within a page. A buffer for each chunk would check for them, but its own
+ * fields cost further cache misses.
  */
 final class Memory {
     @SuppressWarnings("restricted")

@@ -71,7 +71,8 @@ final class UndoLog {
     long append(long header, long value, int valueLength) {
         int units = Math.ceilDiv(HEADER_BYTES + Math.max(valueLength, 0), UNIT_BYTES);
         if ((position - lastStart + units) * UNIT_BYTES > lastSize) addChunk(units * UNIT_BYTES);
-        long at = lastAddress + (position - lastStart) * UNIT_BYTES;
+        long at = lastAddress
+                + Objects.checkFromIndexSize((position - lastStart) * UNIT_BYTES, (long) units * UNIT_BYTES, lastSize);
         Memory.putLong(at, header);
         Memory.putInt(at + Long.BYTES, valueLength);
         Memory.copy(value, at + HEADER_BYTES, Math.max(valueLength, 0));
@@ -91,8 +92,12 @@ final class UndoLog {
     /** Copies a record's value to a row, and returns its header. */
     long read(long record, Row row) {
         Map.Entry<Long, ChunkPool.Chunk> chunk = Objects.requireNonNull(chunks.floorEntry(record));
-        long at = chunk.getValue().address + (record - chunk.getKey()) * UNIT_BYTES;
-        row.copyValueFrom(at + HEADER_BYTES, Memory.getInt(at + Long.BYTES));
+        long offset = (record - chunk.getKey()) * UNIT_BYTES;
+        int size = chunk.getValue().size;
+        long at = chunk.getValue().address + Objects.checkFromIndexSize(offset, HEADER_BYTES, size);
+        int length = Memory.getInt(at + Long.BYTES);
+        Objects.checkFromIndexSize(offset + HEADER_BYTES, Math.max(length, 0), size);
+        row.copyValueFrom(at + HEADER_BYTES, length);
         return Memory.getLong(at);
     }
 

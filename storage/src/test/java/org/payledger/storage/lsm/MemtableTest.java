@@ -1,12 +1,14 @@
 package org.payledger.storage.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -41,6 +43,22 @@ class MemtableTest {
             }
         }
         memtable.release();
+    }
+
+    @Example
+    void anAddressOutsideItsChunkThrowsAndTouchesNothing() {
+        LsmStorage storage = new LsmStorage(1 << 20, new Random(1));
+        Entries entries = new Entries(storage.chunks, new UndoLog(storage.chunks), 0);
+        Probe key = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret)).set(new byte[4], 0, 4);
+        byte[] ones = new byte[64];
+        Arrays.fill(ones, (byte) 0x7F);
+        int address = entries.add(1, key, ones, 0, ones.length);
+        assertThatIndexOutOfBoundsException().isThrownBy(() -> entries.stamp(ChunkPool.SMALL_BYTES / Long.BYTES));
+        // Taken for a header, the value gives lengths that reach far beyond the chunk.
+        assertThatIndexOutOfBoundsException()
+                .isThrownBy(() -> entries.readValue(address + 2, UndoLog.LATEST, new Row()));
+        entries.recycle();
+        assertThatIndexOutOfBoundsException().isThrownBy(() -> entries.overwrite(address, key, ones, 0, 1));
     }
 
     private static void assertScan(Cursor cursor, NavigableMap<byte[], byte[]> expected, int limit) {
