@@ -118,4 +118,5 @@ The whole suite took 13 min 51 s on a virtual machine of 2 cores, and 21 minutes
 | Starting test nodes from a class archive | 1.5 s of CPU for 2.1, or 1.25 with a cache of compiled code. Not adopted |
 | Bare shards in place of the ledger's simulation | About 17 s for 45 |
 
-**It does not yet pass in 10 minutes on 2 cores.**
+**It does not yet pass in 10 minutes on 2 cores.** Afterwards it took 14 min 15 s and 22 minutes of CPU, since tests were added meanwhile. Two tests failed in that run and have
+passed alone since, and one of them lost a minute in failing. `tools` takes 9 of the minutes, so its tests of real processes are where to look next.
