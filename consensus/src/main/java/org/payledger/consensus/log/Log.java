@@ -40,7 +40,7 @@ public final class Log implements Closeable {
     private final SegmentFiles files;
     private final Format earlier;
     private final Contents contents;
-    private final Change.Start identity;
+    private Change.Start identity;
     private final boolean fromEarlierRelease;
     private final Batch batch = new Batch();
     private volatile @Nullable Segment active;
@@ -94,8 +94,18 @@ public final class Log implements Closeable {
         }
     }
 
+    /** The upper half stays for the log's whole life, and the lower half changes when it {@linkplain #fork forks}. */
     public long id() {
         return identity.logId();
+    }
+
+    /**
+     * Changes the id from the next write on, since the log may be an old copy. Another copy that went on from the same
+     * point could otherwise pass for this one once their serials meet.
+     */
+    public void fork(int nonce) {
+        identity = new Change.Start(identity.logId() ^ Integer.toUnsignedLong(nonce), identity.node(), identity.state(), identity.nextIndex());
+        active = null;
     }
 
     /** The node whose log this is. */
@@ -234,7 +244,8 @@ public final class Log implements Closeable {
         List<Change> changes = given;
         if (segment.end == 0) {
             changes = new ArrayList<>(given);
-            changes.addFirst(Objects.requireNonNullElse(contents.restate(), identity));
+            Change.Start start = Objects.requireNonNullElse(contents.restate(), identity);
+            changes.addFirst(new Change.Start(identity.logId(), start.node(), start.state(), start.nextIndex()));
         }
         batch.begin(segment.number, segment.end);
         int[] offsets = new int[changes.size() + 1];

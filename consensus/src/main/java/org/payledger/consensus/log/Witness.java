@@ -67,8 +67,9 @@ public final class Witness {
     public synchronized Finding judge(Log log, long startedAtMicros) {
         if (!consulted) note = read(startedAtMicros);
         consulted = true;
-        if (note == null || note.logId != log.id()) return Finding.NOTHING;
+        if (note == null || (note.logId ^ log.id()) >>> Integer.SIZE != 0) return Finding.NOTHING;
         if (note.serial > log.serial()) return Finding.OLD;
+        if (note.logId != log.id()) return Finding.NOTHING;
         // The witness is raised after the fsync, so it may be one write behind.
         return note.generation == generation() && note.serial + 1 >= log.serial() ? Finding.CURRENT : Finding.NOTHING;
     }

@@ -57,7 +57,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         }
         ReplicaFiles files = ReplicaFiles.open(site);
         try {
-            boolean sure = files.consult(site, generation, nowMicros, startedAtMicros);
+            boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();
 
             if (plan instanceof Plan.Force) {

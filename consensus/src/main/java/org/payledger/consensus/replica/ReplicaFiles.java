@@ -54,8 +54,9 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
     }
 
     /** Asks the witness whether the replica is sure. This comes before any other write, which would raise the serial. */
-    boolean consult(Site site, int generation, long nowMicros, long startedAtMicros) throws IOException {
+    boolean consult(Site site, int generation, long nonce, long nowMicros, long startedAtMicros) throws IOException {
         Witness.Finding finding = site.witness().judge(log, startedAtMicros);
+        if (finding != Witness.Finding.CURRENT) log.fork((int) nonce);
         if (finding == Witness.Finding.OLD && !log.state().damaged()) {
             LOG.warn("The log of group {} is older than its witness, so it has lost writes", site.group());
             log.write(log.state().withDamage(), 0, List.of());

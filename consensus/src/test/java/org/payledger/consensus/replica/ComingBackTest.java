@@ -1,5 +1,7 @@
 package org.payledger.consensus.replica;
 
+import org.payledger.simulator.disk.SimulatedDisk;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -297,5 +299,41 @@ class ComingBackTest {
         group.write(1);
         group.awaitAgreement();
         assertThat(group.status(2).members()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aCopyFromBeforeAnEarlierRestoreIsNotTakenForTheLogThatHasAsManyWrites() {
+        Group group = Group.started(3);
+        int node = group.followers().getFirst();
+        SimulatedDisk disk = group.machine(node).disk();
+        var early = disk.snapshot();
+        group.write(40);
+        group.runFor(1_000);
+        var late = disk.snapshot();
+        long writes = witnessedWrites(group, node);
+        group.kill(node);
+        disk.restore(early);
+        group.start(node);
+        group.awaitAgreement();
+        while (witnessedWrites(group, node) < writes) {
+            var answer = group.propose(group.leader(), 0);
+            group.await("a write", () -> answer.isDone() || witnessedWrites(group, node) == writes);
+        }
+        group.kill(node);
+        assertThat(witnessedWrites(group, node)).isEqualTo(writes);
+
+        disk.restore(late);
+        group.start(node);
+        group.await("its files to be open", () -> group.raft(node) != null);
+        assertThat(Objects.requireNonNull(group.raft(node)).trust()).isNotEqualTo(Trust.SURE);
+    }
+
+    private static long witnessedWrites(Group group, int node) {
+        try {
+            return ByteBuffer.wrap(Files.readAllBytes(group.machine(node).memory().root().resolve("witness/group-" + Group.NUMBER)))
+                    .getLong(3 * Long.BYTES);
+        } catch (IOException _) {
+            return 0;
+        }
     }
 }

@@ -51,7 +51,7 @@ final class Seeds {
         seeds.run(first, count, arguments.length > 2 ? Long.parseLong(arguments[2]) : 20);
         System.out.println(seeds);
         Set<Rare> missed = EnumSet.copyOf(BARE ? Rare.OF_BARE_SHARDS : Rare.OF_WHOLE_NODES);
-        missed.removeIf(state -> seeds.passed < 1000 || STEP > 1 || seeds.reached.containsKey(state));
+        missed.removeIf(state -> seeds.passed < 600 || STEP > 1 || seeds.reached.containsKey(state));
         if (!missed.isEmpty()) System.out.println("No seed reached " + missed);
         System.exit(seeds.failures() == 0 && missed.isEmpty() ? 0 : 1);
     }
