@@ -104,7 +104,8 @@ public final class Log implements Closeable {
      * point could otherwise pass for this one once their serials meet.
      */
     public void fork(int nonce) {
-        identity = new Change.Start(identity.logId() ^ Integer.toUnsignedLong(nonce), identity.node(), identity.state(), identity.nextIndex());
+        identity = new Change.Start(identity.logId() ^ Integer.toUnsignedLong(nonce), identity.node(), identity.state(),
+                identity.nextIndex());
         active = null;
     }
 

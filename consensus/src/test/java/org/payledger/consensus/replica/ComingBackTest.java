@@ -1,10 +1,9 @@
 package org.payledger.consensus.replica;
 
-import org.payledger.simulator.disk.SimulatedDisk;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.payledger.consensus.core.Raft;
 import org.payledger.consensus.core.Trust;
 import org.payledger.consensus.core.Voice;
 import org.payledger.simulator.Machine;
+import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
 import org.payledger.storage.files.Disk;
 
@@ -330,7 +330,9 @@ class ComingBackTest {
 
     private static long witnessedWrites(Group group, int node) {
         try {
-            return ByteBuffer.wrap(Files.readAllBytes(group.machine(node).memory().root().resolve("witness/group-" + Group.NUMBER)))
+            return ByteBuffer
+                    .wrap(Files
+                            .readAllBytes(group.machine(node).memory().root().resolve("witness/group-" + Group.NUMBER)))
                     .getLong(3 * Long.BYTES);
         } catch (IOException _) {
             return 0;
