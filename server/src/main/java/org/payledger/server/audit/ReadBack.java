@@ -18,14 +18,23 @@ import org.payledger.ledger.store.Table;
 final class ReadBack {
     private static final int PREFETCHED = 64;
 
+    /** Where an account's latest note starts. */
+    private static final class Latest {
+        int start;
+
+        Latest(int start) {
+            this.start = start;
+        }
+    }
+
     private final StoreReader end;
     private final Findings findings;
     private final RowNotes note;
     private final RowNotes ahead;
     private final RowNotes earlier;
     private final StoredAccount names;
-    /** By key, the start of an account's latest note, if the view has another row. Most accounts have only one note. */
-    private final Map<ByteBuffer, Integer> unseen = new HashMap<>();
+    /** By key, the accounts whose first noted row is not the view's. Most have only one note, and are not kept. */
+    private final Map<ByteBuffer, Latest> unseen = new HashMap<>();
     private final ByteBuffer noteKey;
     private final Slice held = new Slice();
     private byte[] key = {};
@@ -50,18 +59,26 @@ final class ReadBack {
             for (int i = 0; i < window.count() && note.next(); i++)
                 follow();
         } while (window.count() == PREFETCHED);
-        unseen.values().forEach(start -> compare(earlier.moveTo(start), end.get(Table.ACCOUNTS, earlier.key())));
+        for (Latest latest : unseen.values()) {
+            if (!isHeld(earlier.moveTo(latest.start))) compare(earlier, end.get(Table.ACCOUNTS, earlier.key()));
+        }
     }
 
     private void follow() {
-        Integer previous = unseen.remove(noteKey.limit(note.keyAt + note.keyLength).position(note.keyAt));
-        if (previous != null && !earlier.moveTo(previous).newRowIs(note.bytes, note.oldAt, note.oldLength))
+        Latest latest = unseen.get(noteKey.limit(note.keyAt + note.keyLength).position(note.keyAt));
+        if (latest == null) {
+            if (!isHeld(note)) unseen.put(noteKey.slice(), new Latest(note.start));
+            return;
+        }
+        if (!earlier.moveTo(latest.start).newRowIs(note.bytes, note.oldAt, note.oldLength))
             compare(earlier, note.oldRow());
-        if (key.length < note.keyLength) key = new byte[2 * note.keyLength];
-        System.arraycopy(note.bytes, note.keyAt, key, 0, note.keyLength);
-        if (!end.find(Table.ACCOUNTS, key, note.keyLength, held)
-                || !note.newRowIs(held.bytes, held.offset, held.length))
-            unseen.put(noteKey.slice(), note.start);
+        latest.start = note.start;
+    }
+
+    private boolean isHeld(RowNotes noted) {
+        if (key.length < noted.keyLength) key = new byte[2 * noted.keyLength];
+        System.arraycopy(noted.bytes, noted.keyAt, key, 0, noted.keyLength);
+        return end.find(Table.ACCOUNTS, key, noted.keyLength, held) && noted.newRowIs(held.bytes, held.offset, held.length);
     }
 
     /**
