@@ -2,9 +2,11 @@ package org.payledger.tools.simulation;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.payledger.ledger.model.Cause;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.Simulation;
 import org.payledger.tools.chaos.history.History;
@@ -44,6 +46,19 @@ final class BareRun {
 
     static Run.Result of(long seed) {
         return of(seed, _ -> {}, _ -> {});
+    }
+
+    /** What caused each transaction of a seed. */
+    static List<Cause> causesOf(long seed) {
+        var simulation = new Simulation(seed);
+        List<Cause> causes = new ArrayList<>();
+        Diary.keep(seed, simulation.scheduler(), _ -> {}, diary -> {
+            BareRun run = new BareRun(seed, simulation, diary);
+            Run.Result result = run.play(_ -> {});
+            run.ledger.shards.stream().flatMap(BareShard::causes).forEach(causes::add);
+            return result;
+        });
+        return causes;
     }
 
     private Run.Result play(Consumer<History> evidence) {

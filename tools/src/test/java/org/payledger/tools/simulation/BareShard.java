@@ -5,9 +5,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.ShortRecords;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
@@ -91,6 +94,10 @@ final class BareShard {
         pending.clear();
         store = replay();
         changeLeader(0, true);
+    }
+
+    Stream<Cause> causes() {
+        return LongStream.rangeClosed(1, store.lastPosition()).mapToObj(at -> ShortRecords.read(store::read, at).cause());
     }
 
     Stream<Command> commands() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.payledger.ledger.model.Cause;
 
 /** A quick share of the seeds. {@link Seeds} runs more. */
 final class BareShardsTest {
@@ -14,6 +15,12 @@ final class BareShardsTest {
         // About one seed in 200 redirects a claim, so that is left to longer runs.
         assertThat(results.stream().flatMap(result -> result.reached().stream()))
                 .containsAll(Rare.OF_BARE_SHARDS.stream().filter(state -> state != Rare.CLAIM_REDIRECTED).toList());
+    }
+
+    @Test
+    void reachesEveryKindOfTransaction() {
+        assertThat(LongStream.range(0, 20).mapToObj(BareRun::causesOf).flatMap(List::stream).<Class<?>>map(Cause::getClass).distinct())
+                .containsExactlyInAnyOrder(Cause.class.getPermittedSubclasses());
     }
 
     @Test
