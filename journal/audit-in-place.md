@@ -62,6 +62,14 @@ a lost write only when the row is next used, and never if the fault is in the st
 
 Every noted row is now looked up, 64 at a time. Only the accounts whose row in the view differs are remembered, and their next note must have replaced that row.
 
+It has a price. Two single-node clusters ran side by side on an overloaded 32-core machine, each with 15,000 batched payments a second from a million customers. These are
+three windows of 15 s in one run of each, by the audit's own metric. The one-core machines were not measured.
+
+| µs a record, on the leader | with the sample | reading all back |
+|---|---|---|
+| A look-up for every note | 0.68-0.74 | 1.42-1.53 |
+| A look-up for an account's first and last note only (chosen) | 0.58-0.73 | 1.14-1.35 |
+
 ## Before the rebuild
 
 `tools/drills/audit.sh`, at 3a7d83d, ran the standard mix at 25,000 payments a second on three nodes with six shards, on a quiet 32-core machine, once at each size.

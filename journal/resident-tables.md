@@ -66,7 +66,8 @@ buffer, its segment and its arena, so a loop of loads kept few in flight, and to
 trial took 3.6 µs against 4.4 for the buffers, side by side. The old store still took 3.0 there, since that trial holds no view and its accounts fit one memtable.
 
 **That plain addresses meant no bounds checks.** They had none at first. A chunk's size now lies beside its address, in the cache line that is loaded anyway, and each
-access to an entry, a key list or the undo log is checked against it. The check cannot tell one entry from its neighbour in a chunk.
+access to an entry, a key list or the undo log is checked against it. The check cannot tell one entry from its neighbour in a chunk. In four side-by-side pairs on an overloaded
+machine, `CostTrial` took 1.8-2.7 µs with the checks and 1.6-2.5 without, and each won twice. So a cost of under a tenth or so would not have shown.
 
 **That storing accounts sooner would help.** Storing an account missed the caches again, 2.8% of a node. With 64 loaded accounts in place of 512 that fell to 1.0%, but the rate
 was 92-96,000 a second against 102-111,000 (one run each, on machines that drift by as much). It was left at 512.

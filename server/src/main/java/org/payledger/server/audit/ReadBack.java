@@ -78,7 +78,8 @@ final class ReadBack {
     private boolean isHeld(RowNotes noted) {
         if (key.length < noted.keyLength) key = new byte[2 * noted.keyLength];
         System.arraycopy(noted.bytes, noted.keyAt, key, 0, noted.keyLength);
-        return end.find(Table.ACCOUNTS, key, noted.keyLength, held) && noted.newRowIs(held.bytes, held.offset, held.length);
+        return end.find(Table.ACCOUNTS, key, noted.keyLength, held)
+                && noted.newRowIs(held.bytes, held.offset, held.length);
     }
 
     /**

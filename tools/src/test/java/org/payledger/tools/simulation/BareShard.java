@@ -97,7 +97,8 @@ final class BareShard {
     }
 
     Stream<Cause> causes() {
-        return LongStream.rangeClosed(1, store.lastPosition()).mapToObj(at -> ShortRecords.read(store::read, at).cause());
+        return LongStream.rangeClosed(1, store.lastPosition())
+                .mapToObj(at -> ShortRecords.read(store::read, at).cause());
     }
 
     Stream<Command> commands() {

@@ -19,7 +19,8 @@ final class BareShardsTest {
 
     @Test
     void reachesEveryKindOfTransaction() {
-        assertThat(LongStream.range(0, 20).mapToObj(BareRun::causesOf).flatMap(List::stream).<Class<?>>map(Cause::getClass).distinct())
+        assertThat(LongStream.range(0, 20).mapToObj(BareRun::causesOf).flatMap(List::stream)
+                .<Class<?>>map(Cause::getClass).distinct())
                 .containsExactlyInAnyOrder(Cause.class.getPermittedSubclasses());
     }
 
