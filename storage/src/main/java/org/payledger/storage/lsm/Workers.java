@@ -12,6 +12,11 @@ interface Workers {
     /** Does everything at once in the caller's thread, and never rests. */
     Workers INLINE = new Workers() {
         @Override
+        public void once(Runnable work) {
+            work.run();
+        }
+
+        @Override
         public void repeat(LongSupplier step) {
             for (long rest = 0; rest != DONE;)
                 rest = step.getAsLong();
@@ -30,7 +35,15 @@ interface Workers {
     };
 
     static Workers of(Loop loop) {
+        var chores = new Chores(work -> {
+            var _ = loop.offload(Loop.Workers.BACKGROUND, Executors.callable(work));
+        });
         return new Workers() {
+            @Override
+            public void once(Runnable work) {
+                chores.execute(work);
+            }
+
             @Override
             public void repeat(LongSupplier step) {
                 var _ = loop.offload(Loop.Workers.BACKGROUND, step::getAsLong).thenAccept(rest -> {
@@ -60,10 +73,6 @@ interface Workers {
     /** Runs a task on the thread that owns the store. */
     void onOwner(Runnable task);
 
-    default void once(Runnable work) {
-        repeat(() -> {
-            work.run();
-            return DONE;
-        });
-    }
+    /** Runs a small job at low priority, after those that were given before. */
+    void once(Runnable work);
 }
