@@ -34,6 +34,9 @@ A shard that meets another's matter stores a referral in the same step, so none 
 
 - I took a claim to name its shard for good. The simulation lost a dispute at once: a request that names an id from before a
   restore has its claim redirected. A shard that holds notices with no result now asks the owner, and a redirect takes them along.
+- I took a claim's time to be fixed, too. Two of 806,000 whole-node seeds had a notice answered 202, and applied by the janitor seconds
+  after its payment. Both had a jump of the clocks, which renews a claim. A scripted test then showed that a notice which carries the old
+  claim's time finds no result, and waits although the payment is there. It now asks the key's owner again before it is acknowledged.
 - I read a key's notices with a scan, which would pass over every deleted row after them. They are numbered and read singly now.
   This came from reading the code, and was not measured.
 - Notices that were already on the executing shard were copied onto themselves. That touched them, so a copy of more than one

@@ -51,14 +51,28 @@ final class Notices {
     }
 
     CompletableFuture<Delivery> deliverByKey(String key, Notice notice, long listed, BooleanSupplier wanted) {
-        int slot = KeyHash.of(sha256, key).slot();
-        return calls
-                .atOwner(slot, shard -> calls.start(shard, new Command.DeliverByKey(key, 0, notice, listed, List.of())))
-                .thenCompose(reply -> reply instanceof Reply.Claimed claim
-                        ? errands.run(aids -> calls.write(claim.shard(),
-                                new Command.DeliverByKey(key, claim.time(), notice, listed, aids)), wanted)
-                        : completedFuture(reply))
-                .thenCompose(this::refer).thenApply(Notices::delivery);
+        return sendByKey(key, notice, listed, wanted, null).thenCompose(this::refer).thenApply(Notices::delivery);
+    }
+
+    /**
+     * A claim may be renewed or redirected while a notice is on its way, and a payment made under the new one would not
+     * take that notice. So one that was left to wait under a claim asks the key's owner again.
+     *
+     * @param parkedUnder the claim under which the notice already waits
+     */
+    private CompletableFuture<Reply> sendByKey(String key, Notice notice, long listed, BooleanSupplier wanted,
+            Reply.@Nullable Claimed parkedUnder) {
+        Command toOwner = new Command.DeliverByKey(key, 0, notice, listed, List.of());
+        return calls.atOwner(KeyHash.of(sha256, key).slot(), shard -> calls.start(shard, toOwner))
+                .thenCompose(reply -> {
+                    if (!(reply instanceof Reply.Claimed claim)) return completedFuture(reply);
+                    if (claim.equals(parkedUnder)) return completedFuture(new Reply.Kept());
+                    return errands.run(aids -> calls.write(claim.shard(),
+                            new Command.DeliverByKey(key, claim.time(), notice, listed, aids)), wanted)
+                            .thenCompose(outcome -> outcome instanceof Reply.Kept
+                                    ? sendByKey(key, notice, listed, wanted, claim)
+                                    : completedFuture(outcome));
+                });
     }
 
     CompletableFuture<Reply> flag(Anomaly.Kind kind, String subject, String detail) {

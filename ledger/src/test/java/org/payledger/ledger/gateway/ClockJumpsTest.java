@@ -76,6 +76,25 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(openAnomalies()).isEmpty();
     }
 
+    @Test
+    void aFactThatMissesItsKeysRenewalIsAppliedBeforeItIsAcknowledged() {
+        claimOnly();
+        setDates(2 * DAY);
+        sweepAfter(0);
+        var port = new HoldingPort(world.newPort());
+        var held = port.hold(0, Command.DeliverByKey.class::isInstance);
+        var slow = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4));
+        var delivery = slow.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40));
+        Runnable release = world.await(held);
+        value(submit(key, order));
+        release.run();
+        assertThat(world.await(delivery)).isEqualTo(Delivery.APPLIED);
+        assertThat(balance(ann)).isEqualTo(940);
+        sweepAfter(2 * DAY);
+        assertThat(balance(ann)).isEqualTo(940);
+        assertThat(openAnomalies()).isEmpty();
+    }
+
     /** Otherwise the claim, which has aged meanwhile, could be forgotten just after the payment. */
     @Test
     void downtimeStillEndsTheWindow() {
