@@ -77,6 +77,49 @@ Other planted bugs took these many seeds: half a key's life 2, twice its life 2,
 162, one that is given up early 10, no repayment 62, the last note winning 1, nothing overdue 1, an unbalanced payment 6, a late capture while time
 lags 8, and a stale fact under a reused key 2.
 
+## Bugs chosen without seeing the checks
+
+A model that had written none of the code read only the product and its promises, and wrote ten bugs of one line each. Each was planted alone in 796b22c, whose
+seeds 0 to 299 pass. The figure is how many seeds of whole nodes ran up to the first failure, out of 300. A star means only the seeds that include the relevant fault.
+
+| Bug | First try | After the changes below | What failed |
+|---|---|---|---|
+| A multi-leg transaction can be reversed twice | 3 | | The model: it ended twice |
+| A move counts the credit limit twice | 8 | | The shard's own invariant against overdrafts |
+| A part retires with a hold open | **Missed**; 3 of bare shards | Still missed in 300; 13* | The model: a read of `available` |
+| A statement skips rows of one time at the end of a page | 1 | | The model: lists |
+| A payment with one refund forgets that it waits for a notice | 1 | | The model: an untrue refusal |
+| A second leap of the clocks hides the first | 24 | | The model: a read of `available` |
+| A restart loses the count of parked keys | 6 | | One state at one index |
+| A log that is one write behind its witness counts as current | **Missed** | 24 | The model: an acknowledged account is gone |
+| A checkpoint's rename is not synced | 3 | | A power loss damages nothing |
+| A vote or a mark of damage is written only with a new term | 52 | 15 | Progress; afterwards, the check of what a power loss would leave |
+
+**So whole nodes caught eight of the ten at the first try, and both simulations together nine.** Five of the ten turned out to be the same as bugs that were
+[planted before](whole-node-simulation.md), or close to them: the first, second, fourth, seventh and ninth. Five more were therefore written, by then with the checks in sight.
+
+| Bug | First try | After the changes below | What failed |
+|---|---|---|---|
+| A debtor leaves the janitor's list after a part payment | **Missed**, also by 300 of bare shards | 93 of bare shards | The model: debt lasts beside funds |
+| A snapshot lacks an account that was opened at its very time | 290 of bare shards; whole nodes not run | 22 of bare shards | The model: balances sum to zero |
+| A restart forgets the leaps of the clocks | 4 | | The model: a read of `available` |
+| A replica takes another's welcome for its own | **Missed** | 54* | A replica counts only once it has what it forgot |
+| A refund is accepted under an id that has already failed | Withdrawn | | Nothing had failed when we stopped its runs. No document promises that refusal |
+
+Why they were missed, and what changed:
+
+- **The retired part.** Only a move leaves a hold away from its account's home, and few seeds of whole nodes move slots. Long holds were always captured, which opens
+  the part again. They are now more common, last longer, and are voided half of the time.
+- **The witness.** An old disk was always many writes old. It now also goes back by one acknowledged write, just when its vote is needed.
+- **The debtor.** Its story repaid everything at once. It now pays in instalments. Whole nodes seldom run long enough for the model to call a repayment late.
+- **The snapshot.** Few followed a write at once, and now a story does that.
+- **The welcome.** Catching up took milliseconds and nothing broke in on it. A node that has forgotten is now often cut off after its first entries, and no replica may
+  count before it has again what it once held. That check alone missed the bug in 300 seeds.
+- **The mark of damage** was caught only as a shard that never came back. A serving replica's disk is now checked for the mark. No check is known to see the lost vote alone.
+
+Two first attempts were dropped. A story of accounts that are left alone could not work, since a hold is placed at its customer's home. Putting a disk back by "one or two
+commits" caught nothing in three minutes of seeds, probably because the lost entry was seldom one that a caller knew of.
+
 ## Mutants
 
 Bugs that we choose show only what we thought of. So a small program changed the compiled code of `shard` and `gateway` at one place each: it forced a

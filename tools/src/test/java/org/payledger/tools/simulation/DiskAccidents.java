@@ -12,9 +12,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.disk.SimulatedDisk.Snapshot;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.simulation.Invariants.Excuse;
 
 /** Makes disks forget or change places. No promise covers the loss of a majority, so only a minority forgets at a time. */
@@ -61,6 +63,7 @@ final class DiskAccidents {
             return Optional.empty();
         forgetful.add(id);
         cluster.invariants.excuseLoss(id);
+        Optional.ofNullable(cluster.up(id)).ifPresent(cluster.invariants::expectBack);
         Machine machine = cluster.machine(id);
         List<Image> old = images.get(id);
         Image image = old.get(random.nextInt(old.size()));
@@ -81,7 +84,9 @@ final class DiskAccidents {
 
     /** A bare majority commits, and then one of it forgets while the rest of it is away. Call it on a cluster that is well. */
     void forgetWhenNeeded(Fault how, Traffic traffic) {
-        List<Integer> holders = new ArrayList<>(cluster.map().holdersOf(random.nextInt(cluster.plan.shards())));
+        var last = new OpenAccount("last-" + random.nextLong(Long.MAX_VALUE), "customer", "EUR", 0, 0);
+        int shard = cluster.map().slots().shardOf(SlotMap.slotOf(last.id()));
+        List<Integer> holders = new ArrayList<>(cluster.map().holdersOf(shard));
         Collections.shuffle(holders, random);
         int majority = holders.size() / 2 + 1;
         List<Integer> behind = holders.subList(majority, holders.size());
@@ -92,6 +97,12 @@ final class DiskAccidents {
                 .forEach(other -> cluster.simulation.network().cut(id, other)));
         traffic.burst(500);
         cluster.scheduler.runFor(Duration.ofSeconds(1));
+        if (how == Fault.OLD_DISK && random.nextBoolean()) {
+            // The smallest loss is the hardest to notice, so the disk goes back by just one acknowledged write.
+            images.clear();
+            remember();
+            cluster.await(traffic.callers.ask(last)::isDone, Duration.ofSeconds(5));
+        }
         List<Integer> away = holders.subList(1, majority);
         away.forEach(id -> cluster.machine(id).kill());
         behind.forEach(cluster.simulation.network()::reset);

@@ -41,6 +41,8 @@ final class Invariants {
 
     private record Place(int shard, int forcedQuorums, long index) {}
 
+    private record Holder(int node, int shard) {}
+
     private record State(int node, Map<String, Long> checksums) {}
 
     /** A loop still reads a row from disk where fetching ahead has missed it. That costs only time. */
@@ -52,6 +54,8 @@ final class Invariants {
     private final Map<Integer, Set<Excuse>> excuses = new HashMap<>();
     private final Set<Integer> amnesiacs = new HashSet<>();
     private final Map<Place, State> states = new HashMap<>();
+    /** For each replica that has forgotten, the last committed index that its disk had. */
+    private final Map<Holder, Long> forgotten = new HashMap<>();
 
     Invariants(Cluster cluster) {
         this.cluster = cluster;
@@ -65,6 +69,14 @@ final class Invariants {
     /** From now on this node's disk may lack what it once held. */
     void excuseLoss(int node) {
         amnesiacs.add(node);
+    }
+
+    /** Notes what a node's replicas must have again before they count. Call it just before its disk forgets. */
+    void expectBack(NodeProcess node) {
+        for (ShardHost host : node.hosts()) {
+            long held = Math.min(host.replica().status().appliedIndex(), survivingIndex(node.id, host.number()));
+            forgotten.merge(new Holder(node.id, host.number()), held, Math::max);
+        }
     }
 
     boolean mayBeRotten(int node) {
@@ -117,6 +129,8 @@ final class Invariants {
             if (status.phase() == Phase.LEADING && cluster.leadersOf(host.number()).size() > 1)
                 diary.reached.add(Rare.TWO_LEADERS);
         }
+        if (status.caughtUp() || (status.phase() == Phase.CATCHING_UP && status.leader() != ReplicaStatus.NO_LEADER))
+            checkBack(node.id, host.number(), what);
         if (!status.caughtUp() || !before.caughtUp()) return;
         if (!status.members().equals(before.members())) {
             diary.reached.add(Rare.MEMBERS_CHANGED);
@@ -128,6 +142,13 @@ final class Invariants {
             compare(node, host);
             if (status.phase() == Phase.LEADING) checkDurable(host.number(), status);
         }
+    }
+
+    private void checkBack(int node, int shard, Supplier<String> what) {
+        Long held = forgotten.remove(new Holder(node, shard));
+        if (held == null || cluster.lostWrites || mayBeRotten(node)) return;
+        diary.require(survivingIndex(node, shard) >= held, "A replica counts only once it has what it forgot",
+                () -> what.get() + " once held " + held);
     }
 
     /** Half of an even number of voters is enough, since one of them may be on its way out. */

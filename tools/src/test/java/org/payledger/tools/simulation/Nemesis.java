@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.ReplicaStatus;
 import org.payledger.simulator.Machine;
 import org.payledger.simulator.Scheduler;
 import org.payledger.simulator.SimulatedNetwork;
@@ -95,7 +96,9 @@ final class Nemesis {
             case FULL_DISK -> hurt(id, Excuse.DISK_ERRORS, machine.disk()::setFull);
             case FAILING_DISK -> failWrites(id, 1 << random.nextInt(7));
             case EMPTY_DISK, OLD_DISK, RESTORED_MACHINE -> {
-                if (random.nextInt(6) == 0) whenWell(() -> disks.forgetWhenNeeded(fault, traffic));
+                if (random.nextInt(3) == 0) whenWell(() -> disks.forgetWhenNeeded(fault, traffic));
+                else if (random.nextBoolean())
+                    disks.forget(id, fault, id).ifPresent(start -> interruptCatchingUp(id, start));
                 else
                     disks.forget(id, fault, id).ifPresent(this::later);
             }
@@ -169,6 +172,21 @@ final class Nemesis {
         if (random.nextInt(3) == 0) restart(id);
         inflict(() -> cluster.machine(id).crashAfter(random.nextInt(1 << random.nextInt(8)), random.nextBoolean()),
                 () -> revive(id));
+    }
+
+    /** Starts a node that has forgotten, and cuts it off as soon as one of its replicas has got something back. */
+    private void interruptCatchingUp(int id, Runnable start) {
+        start.run();
+        int shard = random.nextInt(cluster.plan.shards());
+        long first = Long.MAX_VALUE;
+        for (int step = 0; step < 5000; step++) {
+            scheduler.runFor(Duration.ofNanos(200_000));
+            ReplicaStatus status = cluster.status(id, shard).orElse(null);
+            if (status == null || status.isOpening()) continue;
+            first = Math.min(first, status.appliedIndex());
+            if (status.appliedIndex() > first) break;
+        }
+        split(other -> other == id);
     }
 
     private void revive(int id) {

@@ -52,7 +52,7 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
                 new Story(8, this::newAccount), new Story(8, this::batch), new Story(8, this::wrongAccounts),
                 new Story(16, this::read), new Story(8, this::unnamedRefunds),
                 new Story(8, this::refundOfFailingPayment),
-                new Story(8, this::burst), new Story(2, this::longHold), new Story(1, this::manyFacts),
+                new Story(8, this::burst), new Story(6, this::longHold), new Story(1, this::manyFacts),
                 new Story(1, () -> new PayoutRace(caller, people, random).start()));
     }
 
@@ -196,12 +196,15 @@ public record Races(Caller caller, Population people, RandomGenerator random) {
         });
     }
 
-    /** It is open through a fault, and no jump of the clocks may end it. */
+    /** It is open through a fault or a move of its account, and no jump of the clocks may end it. */
     private void longHold() {
         String customer = people.shopper(random);
         var hold = new PlaceHold(key(customer), customer, people.smallMerchant(random), amount(), CONTENDED, 86_400);
-        whenApplied(hold, id -> caller.later(random.nextInt(5000),
-                () -> caller.send(new Capture(newId(random), id, hold.amount(), 0))));
+        whenApplied(hold, id -> caller.later(random.nextInt(8000), () -> caller.send(
+                random.nextBoolean()
+                        ? new Capture(newId(random), id, hold.amount(), 0)
+                        : new VoidHold(newId(random), id),
+                _ -> caller.send(new ReadAccount(customer, null)))));
     }
 
     /** One key with other payers, other metadata or another operation, at once or later. */

@@ -18,12 +18,15 @@ import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
 import org.payledger.tools.chaos.history.Operation.PlaceHold;
+import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.ReadHold;
 import org.payledger.tools.chaos.history.Operation.Refund;
 import org.payledger.tools.chaos.history.Operation.Reverse;
+import org.payledger.tools.chaos.history.Operation.TakeSnapshot;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Operation.VoidHold;
 import org.payledger.tools.chaos.history.Views.ListedException;
+import org.payledger.tools.chaos.history.Views.Snapshot;
 import org.payledger.tools.chaos.load.Races.Story;
 
 /** Stories in which features cross, or somebody makes a mistake. */
@@ -38,7 +41,7 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
                 new Story(3, () -> readers.exceptions(false).thenAccept(this::closeOne)),
                 new Story(4, this::strayFacts), new Story(4, this::wrongIds), new Story(2, this::fundsOfAnExpiredHold),
                 new Story(4, this::refundTwice), new Story(3, this::datedDispute), new Story(3, this::debtor),
-                new Story(4, this::scramble));
+                new Story(4, this::scramble), new Story(4, this::snapshotAtOnce));
     }
 
     public void scramble() {
@@ -163,15 +166,32 @@ public record Tangles(Caller caller, Population people, Readers readers, RandomG
         });
     }
 
-    /** A merchant is paid out and then loses the payment. Later payments, on any shards, must repay that unasked. */
+    /** A merchant is paid out and then loses the payment. Later payments, on any shards, must repay that bit by bit. */
     private void debtor() {
         String merchant = "debtor-" + newId(random);
         caller.send(new OpenAccount(merchant, "merchant", CONTENDED, 0, 0), _ -> caller.whenApplied(payment(merchant),
                 id -> caller.send(new Transfer(newId(random), merchant, FUNDING, PRICE - 100, CONTENDED),
                         _ -> caller.send(notice(id, Fact.FAILED), _ -> {
-                            for (int left = random.nextInt(1, 3); left > 0; left--)
-                                soon(payment(merchant));
+                            for (int left = random.nextInt(1, 4); left > 0; left--)
+                                caller.later(random.nextInt(3000), () -> caller.send(instalment(merchant)));
                         }))));
+    }
+
+    private Pay instalment(String merchant) {
+        return new Pay(newId(random), people.shopper(random), merchant, random.nextLong(1, PRICE), 0, CONTENDED, null);
+    }
+
+    /** A snapshot that follows a write at once often has that write's very time. */
+    private void snapshotAtOnce() {
+        String id = "fresh-" + newId(random);
+        Runnable look = () -> caller.send(new TakeSnapshot(), reply -> {
+            if (reply.succeeded()) caller.send(new ReadAccount(id, reply.as(Snapshot.class).asOf()));
+        });
+        caller.send(new OpenAccount(id, "merchant", CONTENDED, 100L * random.nextInt(2), 0), _ -> {
+            if (random.nextBoolean()) look.run();
+            else
+                caller.send(payment(id), _ -> look.run());
+        });
     }
 
     /** A customer whose money is all held tries to pay until that works, and looks at the hold before each try. */
