@@ -58,7 +58,7 @@ configuration with it, and a founder that had missed its founding was not counte
 
 - Nine ran out of time while many readers paged through lists in tiny pages. Those that we looked at were still getting answers, from the one worker that serves bulky reads.
 - In one, aimed kills voided five orders to force a quorum in a row.
-- In two, with all clocks jumping, the model rejects the order of a notification. In the one that we read, a refund by key got 202 just after its payment was answered, and was applied 3.7 s later.
+- In two, with all clocks jumping, the model rejects the order of a notification. In the one that we read, a refund by key got 202 just after its payment was answered, and was applied 3.7 s later. That was the product's fault, and [both now pass](parked-notices.md#wrong-guesses).
 
 ## Cost
 

@@ -99,4 +99,4 @@ a restore. No story closes an exception, forges a frame or takes a backup.
   The operator now often waits for the change to begin, and traffic and the next fault start then.
 - **That more seeds would find the bugs.** New kinds of accident found four of the five.
 - **That a seed would take a tenth of a second.** It takes about one second of a core, and the profile is flat: the nodes' real work, checkpoints and JSON. A million seeds would take
-  about 280 core-hours, and **we did not run them**. The largest run was of seeds 20000 to 21999 on 1f51e75, with 3.0 million attempts. One failed, which is seed 21521 above.
+  about 280 hours of one core, and **we did not run them**. The largest run was of seeds 20000 to 21999 on 1f51e75, with 3.0 million attempts. One failed, which is seed 21521 above.
