@@ -102,5 +102,33 @@ mending, which left the account unreadable. A shard in doubt now gives no rights
 10,000 paid a key twice: a shard that was forced again while in doubt forgot the slots that it had just given up. Each larger run has found
 something, so more are likely at about that rate.
 
-**Still not mended:** moves that 0.3.0 made, of which there is no log; and, by reasoning, a grant or opening from before the loss that a paused
-node delivers after the mending. Claims have a fence against that, and these have none.
+## What a paused node still holds
+
+Claims had a fence, and openings and counters had none. By reasoning, a grant from before the loss could arrive after the mending. Stories now
+pause a busy node across the loss and wake it afterwards. Of the first 1,000, over a hundred failed, with overdrafts, wrong balances and
+unreadable accounts. Yields, gathers and the steps of a retirement carry the same kind of knowledge, so all are fenced alike.
+
+| Option | Why not |
+|---|---|
+| Judge by the frame's stamp | A woken node may hear a new answer first, and then stamps old knowledge with a new time |
+| Raise every link's era while mending | Knowledge of a link that was lost altogether has no era to be compared with |
+| The author's count of forced quorums in each aid | Changes six released records, and every shard must keep every other's count |
+| **Date each command that relays something, and refuse dates before the latest fence** | Chosen |
+
+The date is a time that the node had seen before it began to ask, so it errs only towards asking again. A payment with no aids carries none. The target
+of a move puts up a fence too, since a yield follows its home to a shard that may have been added after the loss.
+
+Then 12 of 5,000 stories failed, and the ten that were looked at had paid a key twice. The shard that a claim named had itself been forced, and had lost the fence
+that another shard had put up there. A forced shard now fences every earlier claim, whoever made it. A claim that was not lost is renewed, as any lapsed one is.
+
+## Moves that 0.3.0 made
+
+The hope was that these cannot be lost, since the upgrade stops every node. But nothing makes a replica catch up before the others are lost, and a survivor
+may be an old copy, so its log can end before the upgrade. With such moves in the stories, 272 of 1,000 failed, and 119 of those left a slot with two owners.
+
+0.3.0 kept one trace of a move: its starting time, on the target. That is enough for a **source** that has lost its side. A shard that received anything after the
+doubted log ends has the later memory, so the shard in doubt gives up whatever that one had at the upgrade.
+
+A **target** that has lost its side cannot be mended, as 0.3.0 kept no copy of the homes. Bare homes would have the wrong credit limits. So the shards name each other in a
+circle, the doubt never ends, and an exception names the slots. The first rule looked for slots with no owner. It missed those that had gone on to a third shard, which a
+node with an old map can never find.

@@ -1356,7 +1356,7 @@ components:
       properties:
         id: {type: string}
         kind: {enum: [contradiction, excess, unmatched, unknown_payment, pending_too_long, second_charge, unfollowed,
-                      healing_gap]}
+                      healing_gap, stranded_slots]}
         subject: {type: string}
         detail: {type: string}
         created: {$ref: '#/components/schemas/Time'}

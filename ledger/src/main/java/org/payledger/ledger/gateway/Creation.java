@@ -17,6 +17,7 @@ final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
     private final AccountDefinition definition;
     private final int slot;
     private final int home;
+    private final long since;
 
     Creation(Calls calls, Errands errands, AccountDefinition definition) {
         this.calls = calls;
@@ -24,6 +25,7 @@ final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
         this.definition = definition;
         slot = SlotMap.slotOf(definition.id());
         home = calls.shardOf(slot);
+        since = calls.clock();
     }
 
     CompletableFuture<Outcome<AccountDefinition>> start() {
@@ -44,7 +46,7 @@ final class Creation extends Calls.Result<Outcome<AccountDefinition>> {
 
     @Override
     CompletableFuture<Outcome<AccountDefinition>> goOn(CompletableFuture<Reply> first) {
-        return errands.finish(first.thenCompose(reply -> calls.follow(home, reply, sender(List.of()), 0)),
+        return errands.finish(since, first.thenCompose(reply -> calls.follow(home, reply, sender(List.of()), 0)),
                 aids -> calls.atOwner(slot, sender(aids)), Errands.ALWAYS).thenApply(this::of);
     }
 

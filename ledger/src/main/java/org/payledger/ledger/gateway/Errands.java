@@ -1,6 +1,7 @@
 package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,19 +50,26 @@ final class Errands {
      * @param wanted whether the caller still waits
      */
     CompletableFuture<Reply> run(Function<List<Aid>, CompletableFuture<Reply>> send, BooleanSupplier wanted) {
-        return finish(send.apply(List.of()), send, wanted);
+        return finish(calls.clock(), send.apply(List.of()), send, wanted);
     }
 
-    /** Like {@link #run}, for a command that has been sent once. */
-    CompletableFuture<Reply> finish(CompletableFuture<Reply> first, Function<List<Aid>, CompletableFuture<Reply>> send,
-            BooleanSupplier wanted) {
+    /**
+     * Like {@link #run}, for a command that has been sent once. If what it learns is outdated, it starts again.
+     *
+     * @param since a time that the gateway had seen before it sent the command
+     */
+    CompletableFuture<Reply> finish(long since, CompletableFuture<Reply> first,
+            Function<List<Aid>, CompletableFuture<Reply>> send, BooleanSupplier wanted) {
         return first.thenCompose(reply -> isObstacle(reply)
-                ? new Errand(wanted).overcome(reply, send, List.of(), 0)
+                ? Futures.attempt(() -> new Errand(since, wanted).overcome(reply, send, List.of(), 0))
+                        .exceptionallyCompose(
+                                failure -> Unavailable.isOutdated(failure) ? run(send, wanted) : failedFuture(failure))
                 : completedFuture(reply));
     }
 
     private static boolean isObstacle(Reply reply) {
-        return reply instanceof Reply.Unopened || reply instanceof Reply.Lacking || reply instanceof Reply.Later;
+        return reply instanceof Reply.Unopened || reply instanceof Reply.Lacking || reply instanceof Reply.Later
+                || reply instanceof Reply.Outdated;
     }
 
     private static List<Aid> aids(Reply reply) {
@@ -77,17 +85,19 @@ final class Errands {
 
     /** One request that has met an obstacle, and what it has learned of each account. */
     private final class Errand {
+        private final long since;
         private final BooleanSupplier wanted;
         private final Map<String, HomeView> gatheredFor = new HashMap<>();
         private final Set<String> gatheredTwice = new HashSet<>();
 
-        Errand(BooleanSupplier wanted) {
+        Errand(long since, BooleanSupplier wanted) {
+            this.since = since;
             this.wanted = wanted;
         }
 
         CompletableFuture<Reply> overcome(Reply reply, Function<List<Aid>, CompletableFuture<Reply>> send,
                 List<Aid> aids, int tries) {
-            if (!isObstacle(reply)) return completedFuture(reply);
+            if (!isObstacle(Unavailable.unlessOutdated(reply))) return completedFuture(reply);
             if (tries == MAX_TRIES || (tries >= MAX_UNWANTED_TRIES && !wanted.getAsBoolean())) {
                 throw new Unavailable("the account is too contended to decide this now", false);
             }
@@ -96,6 +106,7 @@ final class Errands {
                 List<Aid> next = new ArrayList<>(aids);
                 next.removeIf(aid -> aid instanceof Aid.Yield || aid instanceof Aid.Opening);
                 fetched.forEach(next::addAll);
+                if (aids.isEmpty() && !next.isEmpty()) next.addFirst(new Aid.Dated(since));
                 return send.apply(next).thenCompose(again -> overcome(again, send, next, tries + 1));
             });
         }
@@ -124,14 +135,14 @@ final class Errands {
         private CompletableFuture<List<Aid>> ask(int shard, Need need) {
             Function<List<Aid>, CompletableFuture<Reply>> send = aids -> calls.writeHome(need.account(),
                     new Command.Ask(shard, need, aids));
-            List<Aid> known = leaveToBorrow(need);
+            List<Aid> known = Stream.concat(Stream.of(new Aid.Dated(since)), leaveToBorrow(need).stream()).toList();
             return send.apply(known).thenCompose(reply -> overcome(reply, send, known, 0)).thenApply(Errands::aids);
         }
 
         private CompletableFuture<List<Aid>> gather(Need need, HomeView home) {
             HomeView before = gatheredFor.put(home.id(), home);
             if (before != null) gatheredTwice.add(home.id());
-            return gathers.gather(need, home, before)
+            return gathers.gather(need, home, before, since)
                     .thenApply(aids -> Stream.concat(aids.stream(), leaveToBorrow(need).stream()).toList());
         }
 

@@ -37,6 +37,8 @@ final class Gathers {
         HomeView home;
         /** The links as they were a gather ago. A grant in them that is still on its way counts as lost. */
         List<Link> overdue = List.of();
+        /** Those links were learned at this time or later. */
+        long since = Long.MAX_VALUE;
         Exact missing = Exact.ZERO;
         Exact leastMissing;
         boolean forDebit;
@@ -84,13 +86,14 @@ final class Gathers {
     }
 
     /** @param before the home as this request saw it at its last gather, if it has had one */
-    CompletableFuture<List<Aid>> gather(Need need, HomeView home, @Nullable HomeView before) {
+    CompletableFuture<List<Aid>> gather(Need need, HomeView home, @Nullable HomeView before, long since) {
         Round round = waiting.computeIfAbsent(home.id(), _ -> new Round(home, need.missing()));
         round.home = home;
         round.missing = round.missing.add(need.missing());
         round.leastMissing = round.leastMissing.min(need.missing());
         round.forDebit |= need.debit() > 0;
         round.repeated |= before != null;
+        round.since = Math.min(round.since, since);
         // A repayment gathers only once, so it cannot wait to see whether a grant arrives.
         if (need.debit() == 0) round.overdue = home.links();
         else if (before != null) round.overdue = before.links();
@@ -150,9 +153,9 @@ final class Gathers {
 
         CompletableFuture<Reply.Part> ask(Link link) {
             String id = round.home.id();
-            return calls
-                    .writeUntilDone(link.shard(),
-                            new Command.Gather(id, round.countersFor(link.shard()), round.missing))
+            Command gather = new Command.Dated(round.since,
+                    new Command.Gather(id, round.countersFor(link.shard()), round.missing));
+            return calls.writeUntilDone(link.shard(), gather).thenApply(Unavailable::unlessOutdated)
                     .thenApply(reply -> {
                         Reply.Part part = (Reply.Part) reply;
                         aids.add(new Aid.Yield(id, link.shard(), part.counters()));

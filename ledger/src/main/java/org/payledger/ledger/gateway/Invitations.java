@@ -84,15 +84,24 @@ final class Invitations {
     }
 
     /** Only a part's own shard retires it, so a link without a part would stay on the account's reads for ever. */
-    private void deliver(Aid.Opening opening) {
+    private void deliver(Aid.Opening opening, long since) {
         int shard = opening.shard();
-        calls.write(shard, new Command.Open(opening)).whenComplete((_, failure) -> {
+        calls.write(shard, new Command.Dated(since, new Command.Open(opening))).whenComplete((reply, failure) -> {
             if (failure == null) {
                 unreachable.clear(shard);
+                if (reply instanceof Reply.Outdated) inviteAgain(opening.account(), shard);
             } else {
                 unreachable.set(shard);
-                calls.after(REDELIVERY_MILLIS, () -> deliver(opening));
+                calls.after(REDELIVERY_MILLIS, () -> deliver(opening, since));
             }
+        });
+    }
+
+    private void inviteAgain(String payee, int shard) {
+        long since = calls.clock();
+        calls.writeHome(payee, new Command.Invite(payee, shard)).whenComplete((reply, failure) -> {
+            if (failure != null) calls.after(REDELIVERY_MILLIS, () -> inviteAgain(payee, shard));
+            if (reply instanceof Reply.Invited invited) deliver(invited.opening(), since);
         });
     }
 
@@ -102,6 +111,7 @@ final class Invitations {
         private final int shard;
         /** Never fails. Anything but an opening is ignored, so that refusals are found in their usual order. */
         private final CompletableFuture<Reply> answer;
+        private final long since = calls.clock();
         private boolean delivered;
 
         private Invitation(String payee, int shard, CompletableFuture<Reply> sent) {
@@ -126,7 +136,9 @@ final class Invitations {
         /** Called when the order has ended, in whatever way. */
         void close() {
             answer.thenAccept(reply -> {
-                if (reply instanceof Reply.Invited invited && invited.added() && !delivered) deliver(invited.opening());
+                if (reply instanceof Reply.Invited invited && invited.added() && !delivered) {
+                    deliver(invited.opening(), since);
+                }
             });
         }
 
@@ -141,8 +153,8 @@ final class Invitations {
 
         private CompletableFuture<Reply> carry(Reply.Invited invited,
                 Function<List<Aid>, CompletableFuture<Reply>> send) {
-            return send.apply(List.of(invited.opening())).thenApply(reply -> {
-                delivered = true;
+            return send.apply(List.of(new Aid.Dated(since), invited.opening())).thenApply(reply -> {
+                delivered = !(reply instanceof Reply.Outdated);
                 return reply;
             });
         }

@@ -92,15 +92,18 @@ public final class Janitor {
     }
 
     private CompletableFuture<Reply> retire(String account) {
+        long since = calls.clock();
         return gateway.spans.home(account, 0)
                 .thenCompose(
                         home -> home.orElseThrow().links().stream().filter(link -> link.shard() == shard).findFirst()
-                                .map(link -> calls.write(shard, new Command.Retire(account, link)))
+                                .map(link -> calls.write(shard,
+                                        new Command.Dated(since, new Command.Retire(account, link))))
                                 .orElseGet(() -> completedFuture(Reply.ABSENT)))
                 .thenCompose(retired -> retired instanceof Reply.Part part
-                        ? calls.writeHome(account, new Command.Freeze(account, part))
+                        ? calls.writeHome(account, new Command.Dated(since, new Command.Freeze(account, part)))
                                 .thenCompose(frozen -> frozen instanceof Reply.Ok
-                                        ? calls.write(shard, new Command.Rest(account, part.epoch()))
+                                        ? calls.write(shard,
+                                                new Command.Dated(since, new Command.Rest(account, part.epoch())))
                                         : completedFuture(frozen))
                         : completedFuture(retired));
     }

@@ -211,7 +211,7 @@ final class KeyedRequests {
 
         private CompletableFuture<Reply> afterExecute(Reply first) {
             Reply.Claimed claim = new Reply.Claimed(shard, time, false);
-            return errands.finish(completedFuture(first), sender(claim, order()), this::isWanted)
+            return errands.finish(time, completedFuture(first), sender(claim, order()), this::isWanted)
                     .thenCompose(executed -> renewIfNeeded(claim, executed));
         }
 
@@ -247,7 +247,8 @@ final class KeyedRequests {
                 return notices.handOver(key(), claim).thenCompose(_ -> execute(handedOver, what, invited));
             }
             Function<List<Aid>, CompletableFuture<Reply>> send = sender(claim, what);
-            return errands.finish(invited == null ? send.apply(List.of()) : invited.accompany(claim.shard(), send),
+            return errands.finish(claim.time(),
+                    invited == null ? send.apply(List.of()) : invited.accompany(claim.shard(), send),
                     send,
                     this::isWanted);
         }

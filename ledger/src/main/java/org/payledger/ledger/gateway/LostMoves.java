@@ -1,12 +1,16 @@
 package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -21,11 +25,11 @@ import org.payledger.ledger.protocol.Reply.MoveHistory.Step;
 final class LostMoves {
     private final Calls calls;
     private final int shard;
-    private final boolean inDoubt;
+    private final @Nullable Doubt doubt;
 
-    /** @param inDoubt whether the shard is; if not, a move that it has yet to receive is merely under way */
-    LostMoves(Calls calls, int shard, boolean inDoubt) {
-        this.inDoubt = inDoubt;
+    /** @param doubt the shard's; if it has none, a move that it has yet to receive is merely under way */
+    LostMoves(Calls calls, int shard, @Nullable Doubt doubt) {
+        this.doubt = doubt;
         this.calls = calls;
         this.shard = shard;
     }
@@ -33,9 +37,27 @@ final class LostMoves {
     /** Takes every lost move a step further, and completes once none is left. It fails if one must wait. */
     CompletableFuture<Boolean> redo() {
         return Futures.loop(true,
-                _ -> histories().thenCompose(histories -> new MoveGaps(shard, histories).oldest(inDoubt)
+                _ -> histories().thenCompose(histories -> new MoveGaps(shard, histories).oldest(doubt)
                         .map(gap -> close(gap, histories).thenApply(Optional::of))
                         .orElseGet(() -> completedFuture(Optional.empty()))));
+    }
+
+    /**
+     * Lists the {@linkplain OldMoves#stranded stranded} slots and fails, if there are any, so that the doubt never ends.
+     * Shards are not read at one instant, so slots count only if they are stranded twice.
+     */
+    CompletableFuture<Boolean> refuseIfStranded() {
+        return histories().thenApply(OldMoves::stranded).thenCompose(first -> first.isEmpty()
+                ? completedFuture(true)
+                : histories().thenCompose(again -> Futures
+                        .all(OldMoves.stranded(again).stream().filter(first::contains).toList(), this::list))
+                        .thenCompose(_ -> failedFuture(new Unavailable("some slots are stranded", false))));
+    }
+
+    private CompletableFuture<Reply> list(OldMoves.Range slots) {
+        return calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS,
+                "slots " + slots.from() + " to " + (slots.to() - 1),
+                "a forced quorum lost their arrival under 0.3.0, which cannot be repeated; restore a backup"));
     }
 
     /**

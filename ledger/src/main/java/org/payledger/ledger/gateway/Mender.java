@@ -52,7 +52,7 @@ final class Mender {
     /** Fails until lost moves of slots have been done again. */
     private CompletableFuture<Boolean> awaitHomes() {
         settled = calls.clock();
-        return new LostMoves(calls, shard, false).areHomesSettled()
+        return new LostMoves(calls, shard, null).areHomesSettled()
                 .thenApply(areSettled -> {
                     if (!areSettled) throw new Unavailable("a move of slots is unfinished", false);
                     return true;
@@ -73,13 +73,17 @@ final class Mender {
 
     private CompletableFuture<Reply> mend(Reply.Ties.Tie tie) {
         String id = tie.account();
+        long since = calls.clock();
         return spans.home(id, 0)
                 .thenApply(found -> found.flatMap(home -> home.links().stream()
                         .filter(link -> link.shard() == tie.shard()).findFirst()
                         .map(link -> new Command.Remind.Memory(home.kind(), home.currency(), link))))
-                .thenCompose(memory -> calls.write(tie.shard(), new Command.Remind(id, memory.orElse(null))))
+                .thenCompose(memory -> calls.write(tie.shard(),
+                        new Command.Dated(since, new Command.Remind(id, memory.orElse(null)))))
+                .thenApply(Unavailable::unlessOutdated)
                 .thenCompose(reply -> reply instanceof Reply.Standing part
-                        ? calls.writeHome(id, new Command.Rejoin(id, part))
+                        ? calls.writeHome(id, new Command.Dated(since, new Command.Rejoin(id, part)))
+                                .thenApply(Unavailable::unlessOutdated)
                         : disown(tie));
     }
 

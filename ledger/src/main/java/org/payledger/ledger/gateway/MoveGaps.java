@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Reply.MoveHistory;
 import org.payledger.ledger.protocol.Reply.MoveHistory.Stage;
@@ -42,12 +43,15 @@ final class MoveGaps {
     }
 
     /** The move that the shard must do its side of next, with the stage that the other side has reached. */
-    Optional<Step> oldest(boolean inDoubt) {
+    Optional<Step> oldest(@Nullable Doubt doubt) {
         List<Step> gaps = new ArrayList<>();
-        for (MoveHistory theirs : histories) {
-            for (Step step : theirs.steps()) {
+        for (int other = 0; other < histories.size(); other++) {
+            List<Step> theirs = new ArrayList<>(histories.get(other).steps());
+            theirs.addAll(OldMoves.receivedBy(other, shard, histories, doubt));
+            for (Step step : theirs) {
                 boolean matters = switch (step.stage()) {
-                    case SENT -> inDoubt && step.move().target() == shard;
+                    case SENT -> doubt != null && step.move().target() == shard
+                            && !own.oldArrivals().contains(step.move().started());
                     case RECEIVED -> step.move().target() != shard;
                     case RECEIVING -> step.move().target() != shard && own.leaving() == null;
                 };

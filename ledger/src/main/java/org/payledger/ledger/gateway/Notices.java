@@ -177,6 +177,7 @@ final class Notices {
         private final TransactionId payment;
         private final Notice notice;
         private final BooleanSupplier wanted;
+        private final long since = calls.clock();
 
         Sending(TransactionId payment, Notice notice, BooleanSupplier wanted) {
             this.payment = payment;
@@ -196,7 +197,7 @@ final class Notices {
 
         @Override
         CompletableFuture<Delivery> goOn(CompletableFuture<Reply> first) {
-            return errands.finish(first, to(payment), wanted)
+            return errands.finish(since, first, to(payment), wanted)
                     .thenCompose(reply -> reply instanceof Reply.Lost
                             ? lostIds.replacement(payment).thenCompose(found -> errands.run(to(found), wanted))
                             : completedFuture(reply))

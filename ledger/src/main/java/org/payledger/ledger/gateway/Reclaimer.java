@@ -36,7 +36,7 @@ final class Reclaimer {
         if (forcedQuorums == 0 && neverForced) return completedFuture(true);
         return doubts().thenCompose(first -> first.doubt() == null
                 ? completedFuture(first)
-                : new LostMoves(calls, shard, true).redo().thenCompose(_ -> doubts())).thenCompose(state -> {
+                : new LostMoves(calls, shard, first.doubt()).redo().thenCompose(_ -> doubts())).thenCompose(state -> {
                     Doubt open = state.doubt();
                     if (open == null || !open.equals(doubt)) cursors.clear();
                     doubt = open;
@@ -44,9 +44,10 @@ final class Reclaimer {
                         neverForced = state.forcedQuorums() == 0;
                         return completedFuture(Reply.OK);
                     }
+                    LostMoves moves = new LostMoves(calls, shard, open);
                     // Until the fences were up, a step of a lost move could still arrive somewhere.
                     return Futures.all(IntStream.range(0, calls.shards()).boxed().toList(), each -> fetch(open, each))
-                            .thenCompose(_ -> new LostMoves(calls, shard, true).redo())
+                            .thenCompose(_ -> moves.redo()).thenCompose(_ -> moves.refuseIfStranded())
                             .thenCompose(_ -> calls.write(shard, new Command.Reclaim(open, List.of(), true)));
                 });
     }

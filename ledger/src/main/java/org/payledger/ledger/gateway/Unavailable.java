@@ -1,6 +1,7 @@
 package org.payledger.ledger.gateway;
 
 import java.util.concurrent.CompletionException;
+import org.payledger.ledger.protocol.Reply;
 
 /**
  * The outcome is unknown, and the same request may be sent again. It is a {@link CompletionException} without a stack
@@ -9,6 +10,8 @@ import java.util.concurrent.CompletionException;
 public final class Unavailable extends CompletionException {
     private static final String LOST_ID = "the id names a transaction that was lost in a restore or a forced quorum;"
             + " first send again the request that made it";
+
+    private static final String OUTDATED = "a forced quorum or a move of slots has overtaken the request";
 
     private final boolean overloaded;
 
@@ -19,6 +22,16 @@ public final class Unavailable extends CompletionException {
 
     static Unavailable ofLostId() {
         return new Unavailable(LOST_ID, false);
+    }
+
+    /** Passes on any reply but {@link Reply.Outdated}. */
+    static Reply unlessOutdated(Reply reply) {
+        if (reply instanceof Reply.Outdated) throw new Unavailable(OUTDATED, false);
+        return reply;
+    }
+
+    static boolean isOutdated(Throwable failure) {
+        return failure instanceof Unavailable && OUTDATED.equals(failure.getMessage());
     }
 
     /** Whether the request waits for a caller to send a lost request again, which may never happen. */

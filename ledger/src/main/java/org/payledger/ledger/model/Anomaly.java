@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record Anomaly(Kind kind, String subject, String detail, long created, @Nullable String note) {
     /** Stored by ordinal, so add new ones last. */
     public enum Kind {
-        CONTRADICTION, EXCESS, UNMATCHED, UNKNOWN_PAYMENT, PENDING_TOO_LONG, SECOND_CHARGE, UNFOLLOWED, HEALING_GAP
+        CONTRADICTION, EXCESS, UNMATCHED, UNKNOWN_PAYMENT, PENDING_TOO_LONG, SECOND_CHARGE, UNFOLLOWED, HEALING_GAP,
+        STRANDED_SLOTS
     }
 
     /** The length of its texts. */

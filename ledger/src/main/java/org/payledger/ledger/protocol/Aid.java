@@ -38,4 +38,13 @@ public sealed interface Aid {
     /** Two gathers have not funded this request. A forced debit may borrow what it lacks; it proves nothing for any other. */
     @Tag(6)
     record Exhausted(String account) implements Aid {}
+
+    /** Comes first. All that the command brings from other shards was learned at this time or later. */
+    @Tag(8)
+    record Dated(long since) implements Aid {
+        @Override
+        public String account() {
+            return "";
+        }
+    }
 }

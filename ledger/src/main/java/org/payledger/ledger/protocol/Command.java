@@ -92,7 +92,7 @@ public sealed interface Command {
 
     /** To a part: takes in the home's counters, then gives up to {@code wanted} of its rights. */
     @Tag(9)
-    record Gather(String account, Counters home, Exact wanted) implements Command {}
+    record Gather(String account, Counters home, Exact wanted) implements Command, Relayed {}
 
     /** To a home: gives rights to a part. */
     @Tag(10)
@@ -104,15 +104,15 @@ public sealed interface Command {
 
     /** To an idle part: stops posting and gives up all rights. */
     @Tag(12)
-    record Retire(String account, Link link) implements Command {}
+    record Retire(String account, Link link) implements Command, Relayed {}
 
     /** To a home: keeps a retired part's final sums. */
     @Tag(13)
-    record Freeze(String account, Reply.Part part) implements Command {}
+    record Freeze(String account, Reply.Part part) implements Command, Relayed {}
 
     /** To a retired part: the home has frozen it, so nothing is left to do. */
     @Tag(14)
-    record Rest(String account, long epoch) implements Command {}
+    record Rest(String account, long epoch) implements Command, Relayed {}
 
     /** Moves the clock, and expires holds. */
     @Tag(15)
@@ -174,13 +174,13 @@ public sealed interface Command {
 
     /** To a part, after a forced quorum: takes in whatever its home's link remembers and it does not. */
     @Tag(50)
-    record Remind(String account, @Nullable Memory home) implements Command {
+    record Remind(String account, @Nullable Memory home) implements Command, Relayed {
         public record Memory(AccountKind kind, String currency, Link link) {}
     }
 
     /** To a home, after a forced quorum: takes in whatever a part remembers and it does not. */
     @Tag(51)
-    record Rejoin(String account, Reply.Standing part) implements Command {}
+    record Rejoin(String account, Reply.Standing part) implements Command, Relayed {}
 
     /** Step 1 again, after the claim of this time has {@linkplain Reply.Lapsed lapsed}. It is renewed or refused. */
     @Tag(52)
@@ -196,11 +196,18 @@ public sealed interface Command {
 
     /** To a part: brings an opening that no other command did. */
     @Tag(54)
-    record Open(Aid.Opening opening) implements Command {}
+    record Open(Aid.Opening opening) implements Command, Relayed {}
 
     /** To every other shard, before its results are searched: no claim that may be lost gets a result from now on. */
     @Tag(124)
     record Fence(Doubt doubt) implements Command {}
+
+    /** Does what {@link Aid.Dated} does, for a command that has no aids. */
+    @Tag(126)
+    record Dated(long since, Relayed command) implements Command {}
+
+    /** The commands without aids that tell one shard what another has said. Only old logs have them undated. */
+    sealed interface Relayed {}
 
     /** To a shard in doubt: some of the claims that it may have lost. The last call ends the doubt. */
     @Tag(90)

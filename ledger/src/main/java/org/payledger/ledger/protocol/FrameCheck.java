@@ -75,6 +75,7 @@ public final class FrameCheck {
             }
             case Command.ForgetParked forget -> key(forget.key());
             case Command.ReviewParked review -> aids(review.aids());
+            case Command.Dated dated -> command((Command) dated.command());
             case Command.Join join -> shard(join.shard());
             case Command.Invite invite -> shard(invite.shard());
             case Command.Open open -> aid(open.opening());
@@ -136,7 +137,7 @@ public final class FrameCheck {
             case Aid.Yield yielded -> counters(yielded.counters());
             case Aid.Grant grant -> counters(grant.counters());
             case Aid.Solvency solvency -> amount(solvency.inflow());
-            case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _ -> {
+            case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _,Aid.Dated _ -> {
             }
         }
     }

@@ -26,6 +26,7 @@ public sealed interface Reply {
     Reply OK = new Ok();
     Reply ABSENT = new Absent();
     Reply LATER = new Later();
+    Reply OUTDATED = new Outdated();
 
     @Tag(1)
     record Ok() implements Reply {}
@@ -36,6 +37,10 @@ public sealed interface Reply {
     /** Nothing was decided: try again shortly. */
     @Tag(3)
     record Later() implements Reply {}
+
+    /** Nothing was done, since a forced quorum may have undone what the command brought. That must be learned again. */
+    @Tag(125)
+    record Outdated() implements Reply {}
 
     /** The query could not be answered, because of a wrong row or a bug. */
     @Tag(30)
@@ -221,8 +226,10 @@ public sealed interface Reply {
     @Tag(123)
     record Totals(List<Total> totals) implements Reply {}
 
+    /** @param oldArrivals when each move began that the shard received under 0.3.0, which kept nothing else of it */
     @Tag(124)
-    record MoveHistory(SlotMap slots, @Nullable Move leaving, List<Step> steps) implements Reply {
+    record MoveHistory(SlotMap slots, @Nullable Move leaving, List<Step> steps,
+            List<Long> oldArrivals) implements Reply {
         /** How far one side has got. A source has sent the slots once it has stopped serving them. */
         public enum Stage {
             RECEIVING, RECEIVED, SENT

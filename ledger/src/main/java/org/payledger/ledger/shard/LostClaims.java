@@ -19,6 +19,7 @@ import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
@@ -33,7 +34,8 @@ import org.payledger.ledger.store.Table;
  * A forced quorum may lose a claim whose transaction survives on another shard, and the key would then pay again. So the
  * shard makes no claim until it has been given those that the other shards' results imply. A node may
  * still hold the second step of a lost claim, and send it at any time, so each shard first puts up a <b>fence</b> against
- * the claims that may be lost. The shard's later claims are beyond every fence.
+ * the claims that may be lost. The shard's later claims are beyond every fence. A fence also stops the openings and counters
+ * that a node learned before it.
  */
 final class LostClaims {
     private static final int RESULTS_PER_PAGE = 1000;
@@ -42,7 +44,11 @@ final class LostClaims {
 
     private record Fence(Doubt doubt, long until) {}
 
-    private record Fences(List<Fence> all) {}
+    /**
+     * @param latest the time of the latest fence, or of the latest arrival of slots, whose source may have had one
+     * @param everyClaimBefore earlier claims are fenced whatever their slot
+     */
+    private record Fences(List<Fence> all, long latest, long everyClaimBefore) {}
 
     private final Rows<Stored> rows;
     private final Rows<Fences> fenceRow;
@@ -62,7 +68,7 @@ final class LostClaims {
         this.keys = keys;
         state = Objects.requireNonNullElse(rows.get(RowKeys.DOUBT), new Stored(0, null));
         fenceRow = new Rows<>(store, Table.REGISTERS, Fences.class);
-        fences = Objects.requireNonNullElse(fenceRow.get(RowKeys.FENCES), new Fences(List.of()));
+        fences = Objects.requireNonNullElse(fenceRow.get(RowKeys.FENCES), new Fences(List.of(), 0, 0));
     }
 
     boolean inDoubt() {
@@ -90,6 +96,7 @@ final class LostClaims {
      * up while it was in doubt has sent too few claims, so the search then goes back as far as its own.
      */
     void received(Move move, @Nullable Doubt source) {
+        putUp(fences.all, fences.everyClaimBefore);
         Doubt doubt = state.doubt;
         // A source sends too few only to a shard that had the slots already, and has lost them.
         if (doubt == null && (source == null || state.forcedQuorums == 0)) return;
@@ -106,15 +113,37 @@ final class LostClaims {
     }
 
     Reply fence(Doubt doubt) {
-        fences = new Fences(Stream.concat(
+        putUp(Stream.concat(
                 fences.all.stream().filter(fence -> !fence.doubt.equals(doubt) && !keys.forgotten(fence.until)),
-                Stream.of(new Fence(doubt, header.clock))).toList());
-        fenceRow.put(RowKeys.FENCES, fences);
+                Stream.of(new Fence(doubt, header.clock))).toList(), fences.everyClaimBefore);
         return Reply.OK;
+    }
+
+    /**
+     * Whether what a node learned since this time may be from a lost log entry. The mending begins once every fence is up,
+     * so it sees all that such knowledge did before, and nothing would mend what it did afterwards.
+     */
+    boolean isOutdated(long since) {
+        return since < fences.latest;
+    }
+
+    boolean isOutdated(List<Aid> aids) {
+        return !aids.isEmpty() && aids.getFirst() instanceof Aid.Dated(long since) && isOutdated(since);
+    }
+
+    /** This shard's own loss may have taken the fences of others, which will not put them up again. */
+    void fenceEveryClaim() {
+        if (header.follows(RuleVersion.V0_4)) putUp(fences.all, header.clock);
+    }
+
+    private void putUp(List<Fence> all, long everyClaimBefore) {
+        fences = new Fences(all, header.clock, everyClaimBefore);
+        fenceRow.put(RowKeys.FENCES, fences);
     }
 
     /** Whether the claim may have been lost, and the key claimed again. */
     boolean isFenced(int slot, long claimTime) {
+        if (claimTime < fences.everyClaimBefore) return true;
         if (state.doubt != null && header.follows(RuleVersion.V0_4) && isDoubted(state.doubt, slot, claimTime))
             return true;
         for (int i = 0; i < fences.all.size(); i++) {
@@ -139,6 +168,7 @@ final class LostClaims {
         }
         if (command.last()) {
             if (header.follows(RuleVersion.V0_4)) fence(command.doubt());
+            fenceEveryClaim();
             save(new Stored(state.forcedQuorums, null));
         }
         return Reply.OK;

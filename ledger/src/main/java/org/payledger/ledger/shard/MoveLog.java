@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.payledger.ledger.protocol.Move;
@@ -44,7 +45,19 @@ final class MoveLog {
     }
 
     Reply history() {
-        return new Reply.MoveHistory(territory.map(), territory.leaving(), since(0));
+        return new Reply.MoveHistory(territory.map(), territory.leaving(), since(0), oldArrivals());
+    }
+
+    /** Whether 0.3.0 brought slots here in a move that began at the same time, from whichever source. */
+    boolean hadReceived(Move move) {
+        return header.follows(RuleVersion.V0_4) && oldArrivals().contains(move.started());
+    }
+
+    private List<Long> oldArrivals() {
+        List<Long> times = new ArrayList<>();
+        rows.store().scan(Table.REGISTERS, RowKeys.ARRIVED, (key, _) -> RowKeys.startsWith(key, RowKeys.ARRIVED)
+                && times.add(ByteBuffer.wrap(key).getLong(RowKeys.ARRIVED.length)));
+        return times;
     }
 
     private List<Step> since(long time) {

@@ -108,7 +108,9 @@ final class Moves {
      * unfinished, or a repeated step of that move would give them away again.
      */
     Reply receiving(Move move, Supplier<Reply> action) {
-        if (arrived.get(RowKeys.arrived(move)) != null || log.hasReached(move)) return Reply.OK;
+        if (arrived.get(RowKeys.arrived(move)) != null || log.hadReceived(move) || log.hasReached(move)) {
+            return Reply.OK;
+        }
         Move leaving = territory.leaving();
         return leaving != null && leaving.overlaps(move) ? Reply.LATER : action.get();
     }

@@ -245,6 +245,9 @@ final class ReadSet {
                     addAccount(Accounts.funding(fundedCurrency));
                 }
             }
+            case Command.Dated dated -> {
+                return foresee((Command) dated.command());
+            }
             case Command.Join join -> addAccount(join.account());
             case Command.Invite invite -> addAccount(invite.account());
             case Command.Open open -> addAccount(open.opening().account());
@@ -315,7 +318,7 @@ final class ReadSet {
 
     private void add(List<Aid> aids) {
         for (int i = 0; i < aids.size(); i++) {
-            addAccount(aids.get(i).account());
+            if (!(aids.get(i) instanceof Aid.Dated)) addAccount(aids.get(i).account());
         }
     }
 

@@ -25,6 +25,7 @@ public final class RowKeys {
     /** Among the deadlines, this sorts after every time. */
     static final byte[] HOLDS_BY_ACCOUNT = {'h'};
     static final byte[] FENCES = {'F'};
+    static final byte[] ARRIVED = {'a'};
     static final byte[] MOVES = {'M'};
     static final byte[] FORMER_HOMES = {'K'};
     static final byte[] PACKED = {'p'};
@@ -153,7 +154,7 @@ public final class RowKeys {
     }
 
     static byte[] arrived(Move move) {
-        return timed(new byte[]{'a'}, move.started(), move.source());
+        return timed(ARRIVED, move.started(), move.source());
     }
 
     static byte[] concat(byte[] first, byte[] second) {

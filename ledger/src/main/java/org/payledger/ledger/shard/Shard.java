@@ -157,6 +157,7 @@ public final class Shard {
      */
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
         header.enter(version);
+        boolean justForced = forcedQuorums > lost.forcedQuorums();
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums);
         long time = leaps.timeOfEntry(leaderClockMicros, stopwatch);
         holds.beginEntry();
@@ -164,6 +165,7 @@ public final class Shard {
         leaps.enter(stopwatch, time);
         header.ageing.enter(stopwatch, header.clock, time);
         arriveAt(time);
+        if (justForced) lost.fenceEveryClaim();
     }
 
     /** Applies a frame of commands. Returns the frame of replies, or no bytes if nobody waits for it here. */
@@ -291,8 +293,13 @@ public final class Shard {
     }
 
     private Reply apply(KeyedCommand command) {
-        if (command.aided) spans.admit(command.aids);
-        return keyed.apply(command);
+        return command.aided && !admit(command.aids) ? Reply.OUTDATED : keyed.apply(command);
+    }
+
+    private boolean admit(List<Aid> aids) {
+        if (lost.isOutdated(aids)) return false;
+        spans.admit(aids);
+        return true;
     }
 
     /** A slot in doubt may turn out to be another shard's, which would never hear of what was opened or given here. */
@@ -305,28 +312,20 @@ public final class Shard {
             case Command.ClaimKey _,Command.Execute _ -> apply(KeyedCommand.of(command));
             case Command.Renew renew -> keyed.renew(renew);
             case Command.Redirect redirect -> keyed.redirect(redirect);
-            case Command.Deliver(TransactionId payment, Notice notice, List<Aid> aids) -> {
-                spans.admit(aids);
-                yield payments.notify(payment, notice, aids);
-            }
-            case Command.DeliverByKey deliver -> {
-                spans.admit(deliver.aids());
-                yield keyedNotices.deliver(deliver);
-            }
-            case Command.ReviewParked review -> {
-                spans.admit(review.aids());
-                yield early.review(review);
-            }
+            case Command.Deliver(TransactionId payment, Notice notice, List<Aid> aids) ->
+                admit(aids) ? payments.notify(payment, notice, aids) : Reply.OUTDATED;
+            case Command.DeliverByKey deliver ->
+                admit(deliver.aids()) ? keyedNotices.deliver(deliver) : Reply.OUTDATED;
+            case Command.ReviewParked review ->
+                admit(review.aids()) ? early.review(review) : Reply.OUTDATED;
             case Command.Park park -> early.receive(park);
             case Command.ForgetParked forget -> early.forget(forget);
             case Command.Notify(TransactionId payment, Fact fact, List<Aid> aids) ->
                 apply(new Command.Deliver(payment, Notice.of(fact), aids));
             case Command.NotifyKey(String key, long claimTime, Fact fact, List<Aid> aids) ->
                 apply(new Command.DeliverByKey(key, claimTime, Notice.of(fact), 0, aids));
-            case Command.Create(AccountDefinition definition, List<Aid> aids) -> {
-                spans.admit(aids);
-                yield asUndoubtedHome(definition.id(), () -> orders.create(definition, aids));
-            }
+            case Command.Create(AccountDefinition definition, List<Aid> aids) ->
+                admit(aids) ? asUndoubtedHome(definition.id(), () -> orders.create(definition, aids)) : Reply.OUTDATED;
             case Command.NotifyUnknown(String id, Fact fact) ->
                 anomalies.flag(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
             case Command.Flag flag -> anomalies.flag(flag);
@@ -344,8 +343,14 @@ public final class Shard {
                 yield Reply.OK;
             }
             case Command.Gather gather -> spans.gather(gather);
-            case Command.Ask ask -> asUndoubtedHome(ask.need().account(), () -> spans.ask(ask));
-            case Command.Repay repay -> mending.asHome(repay.account(), () -> spans.repay(repay));
+            case Command.Dated dated ->
+                lost.isOutdated(dated.since()) ? Reply.OUTDATED : apply((Command) dated.command());
+            case Command.Ask ask -> lost.isOutdated(ask.aids())
+                    ? Reply.OUTDATED
+                    : asUndoubtedHome(ask.need().account(), () -> spans.ask(ask));
+            case Command.Repay repay -> lost.isOutdated(repay.aids())
+                    ? Reply.OUTDATED
+                    : mending.asHome(repay.account(), () -> spans.repay(repay));
             case Command.Retire(String account, Link link) -> spans.retire(account, link);
             case Command.Freeze(String id, Reply.Part part) -> mending.asHome(id, () -> spans.freeze(id, part));
             case Command.Rest(String account, long epoch) -> spans.rest(account, epoch);

@@ -3,6 +3,7 @@ package org.payledger.ledger.gateway;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.payledger.ledger.codec.Decoder;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 
 /** A port that keeps one chosen frame back, so that a test can decide what happens before it arrives. */
@@ -44,6 +45,7 @@ final class HoldingPort implements ShardPort {
         Decoder in = new Decoder(frame);
         Frames.open(in);
         Object first = access == Access.READ ? Frames.QUERIES.read(in) : Frames.COMMANDS.read(in);
+        if (first instanceof Command.Dated dated) first = dated.command();
         if (held.isDone() || shard != wantedShard || !wanted.test(first)) return port.send(shard, access, frame);
         CompletableFuture<Boolean> released = new CompletableFuture<>();
         CompletableFuture<Runnable> holder = held;

@@ -1,6 +1,7 @@
 package org.payledger.ledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,8 +20,10 @@ import org.payledger.ledger.gateway.AccountView;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.gateway.Pause;
+import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.Fact;
@@ -34,6 +37,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.RuleVersion;
 
 /**
  * Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say, and no key
@@ -54,6 +58,20 @@ final class ForcedQuorumTest {
         // The last three have a grant that arrives after the mending, a frozen part with rights, and a loss in doubt.
         play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898, 32_889, 43_336)),
                 seed -> new Story(seed, true));
+    }
+
+    @Test
+    void whatAPausedNodeLearnedBeforeTheLossDoesNoHarmAfterTheMending() {
+        // In the last two, a second loss takes a fence away.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(543, 967)),
+                seed -> new Story(seed, seed % 4 == 3).withPausedNode());
+    }
+
+    @Test
+    void lostMovesOfTheReleaseBeforeAreMendedOrNamed() {
+        // The last three have a lost arrival whose source is still leaving, a move that gives way, and a second loss.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1060, 3481, 2168)),
+                seed -> new Story(seed, false).withOldMoves());
     }
 
     private static void play(LongStream seeds, LongFunction<Story> story) {
@@ -85,6 +103,8 @@ final class ForcedQuorumTest {
         /** The accounts that were opened after the latest loss. */
         final List<AccountDefinition> opened = new ArrayList<>();
         int moves;
+        boolean pausing;
+        boolean oldMoves;
 
         Story(long seed, boolean restless) {
             this.restless = restless;
@@ -96,6 +116,17 @@ final class ForcedQuorumTest {
             janitors = IntStream.range(0, shards).mapToObj(shard -> new Janitor(gateway, shard)).toList();
         }
 
+        Story withPausedNode() {
+            pausing = true;
+            return this;
+        }
+
+        Story withOldMoves() {
+            oldMoves = true;
+            world.follow(RuleVersion.V0_3);
+            return this;
+        }
+
         void run() {
             for (String id : BusyLedger.CUSTOMERS) {
                 world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.CUSTOMER, USD, 500, 0)));
@@ -103,6 +134,7 @@ final class ForcedQuorumTest {
             for (String id : BusyLedger.MERCHANTS) {
                 world.await(gateway.createAccount(new AccountDefinition(id, AccountKind.MERCHANT, USD, 0, 0)));
             }
+            if (oldMoves) moveAndUpgrade();
             for (int forced = 1; forced <= 2; forced++) {
                 trade(30);
                 if (moving && random.nextBoolean()) {
@@ -110,6 +142,7 @@ final class ForcedQuorumTest {
                     startMove();
                     world.pass(random.nextLong(15_000));
                 }
+                PausingPort paused = pausing ? pauseBusyNode() : null;
                 lose(forced == 1);
                 if (restless && random.nextInt(3) == 0) {
                     // Another loss comes in the middle of the mending.
@@ -119,11 +152,76 @@ final class ForcedQuorumTest {
                 }
                 race();
                 sweep(moving ? 12 : 4);
+                if (oldMoves && refusesStrandedSlots()) return;
+                if (paused != null) wake(paused);
                 trade(5);
                 sweep(3);
                 check();
             }
             checkKeys();
+        }
+
+        void moveAndUpgrade() {
+            for (int i = random.nextInt(1, 4); i > 0; i--) {
+                for (int paid = 0; paid < 12; paid++) {
+                    submit(new Order.Payment(pick(BusyLedger.CUSTOMERS), pick(BusyLedger.MERCHANTS), 9, 3, USD,
+                            Metadata.NONE));
+                }
+                int first = random.nextInt(8) * SLOTS_PER_MOVE;
+                OldMover.move(world, first, first + SLOTS_PER_MOVE, random.nextInt(shards));
+            }
+            world.follow(RuleVersion.LATEST);
+        }
+
+        /** Slots whose owner cannot be found must be named, and nothing may be answered for those that have none. */
+        boolean refusesStrandedSlots() {
+            sweep(8);
+            List<Integer> stranded = IntStream.range(0, SlotMap.SLOTS).filter(
+                    slot -> slot % (SLOTS_PER_MOVE / 8) == 0 || world.genesis.endOfRange(Math.max(0, slot - 1)) == slot)
+                    .filter(slot -> IntStream.range(0, shards).anyMatch(shard -> !leadsToOwner(shard, slot))).boxed()
+                    .toList();
+            boolean named = IntStream.range(0, shards).anyMatch(shard -> world.ask(shard,
+                    new Query.Anomalies(true, Anomaly.Rank.BEFORE_ALL, 1000)).toString().contains("STRANDED_SLOTS"));
+            assertThat(named).as("named " + stranded).isEqualTo(!stranded.isEmpty());
+            assertThat(IntStream.range(0, 16).mapToLong(i -> ownersOf(i * SLOTS_PER_MOVE / 2))).doesNotContain(2L, 3L);
+            for (String id : BusyLedger.MERCHANTS) {
+                if (ownersOf(SlotMap.slotOf(id)) > 0) continue;
+                assertThatThrownBy(() -> account(id)).isInstanceOf(Unavailable.class);
+            }
+            return named;
+        }
+
+        /** The node stops with openings, grants, yields and steps of retirements in hand. */
+        PausingPort pauseBusyNode() {
+            PausingPort port = new PausingPort(world);
+            Gateway node = new Gateway(port, world.rules, world::map);
+            if (random.nextBoolean()) world.pass(2 * SECOND);
+            for (int shard = 0; shard < shards; shard++) {
+                world.scheduler.after(random.nextLong(12_000), new Janitor(node, shard)::run);
+            }
+            for (int i = 0; i < 8; i++) {
+                String merchant = pick(BusyLedger.MERCHANTS);
+                long amount = random.nextLong(4, 60);
+                Order order = random.nextInt(3) == 0
+                        ? new Order.Transfer(merchant, "funding:USD", amount, USD, Metadata.NONE)
+                        : new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, amount, 3, USD, Metadata.NONE);
+                String key = remember(order);
+                Fact dispute = new Fact(Fact.Type.DISPUTE_LOST, "paused", amount);
+                world.scheduler.after(random.nextLong(12_000), () -> {
+                    node.submit(key, order);
+                    if (!payments.isEmpty()) node.notify(pick(payments).id(), dispute);
+                });
+            }
+            world.pass(random.nextLong(8_000, 20_000));
+            port.pause();
+            return port;
+        }
+
+        /** The accounts may have moved again by then. */
+        void wake(PausingPort port) {
+            if (moving && random.nextBoolean()) move();
+            port.resume();
+            world.pass(SECOND);
         }
 
         void lose(boolean deep) {
@@ -164,7 +262,7 @@ final class ForcedQuorumTest {
 
         /** Unless the story is restless, each slot moves once, as when a cluster grows. */
         CompletableFuture<Pause> startMove() {
-            int first = restless ? random.nextInt(8) : moves++;
+            int first = restless ? random.nextInt(8) : moves++ % 8;
             int end = restless ? random.nextInt(first + 1, 9) : first + 1;
             return gateway.moveSlots(first * SLOTS_PER_MOVE, end * SLOTS_PER_MOVE, random.nextInt(shards));
         }
@@ -232,6 +330,16 @@ final class ForcedQuorumTest {
                     .mapToObj(position -> ShortRecords.read(shard.store::read, position).cause()))
                     .filter(cause -> cause instanceof Cause.Payment || cause instanceof Cause.Transfer).count();
             assertThat(results).hasSize((int) made);
+        }
+
+        boolean leadsToOwner(int shard, int slot) {
+            int at = shard;
+            for (int hops = 0; hops < shards; hops++) {
+                if (!(world.ask(at, new Query.Homes(slot, "", slot + 1, 0, 1)) instanceof Reply.Moved moved))
+                    return true;
+                at = moved.shard();
+            }
+            return false;
         }
 
         long ownersOf(int slot) {

@@ -64,6 +64,11 @@ final class SimulatedShard {
             return;
         }
         FrameCheck.commands(frame);
+        receiveUnchecked(frame, reply);
+    }
+
+    /** Also takes the commands that only an earlier release would send. */
+    void receiveUnchecked(byte[] frame, Consumer<byte[]> reply) {
         if (pending.isEmpty()) scheduler.after(random.nextLong(100, 2000), this::commit);
         pending.add(new Pending(frame, reply));
     }
@@ -96,7 +101,8 @@ final class SimulatedShard {
             Decoder in = new Decoder(frame);
             Frames.open(in);
             while (in.hasMore()) {
-                commands.accept(Frames.COMMANDS.read(in));
+                Command command = Frames.COMMANDS.read(in);
+                commands.accept(command instanceof Command.Dated dated ? (Command) dated.command() : command);
             }
         });
     }

@@ -47,7 +47,9 @@ enum Rare {
             NOTICES_HANDED_OVER, Command.Refer.class, EXCEPTION_REFERRED, Command.Rejoin.class, MENDED);
 
     static void findIn(Stream<Command> log, Diary diary) {
-        log.map(command -> BY_COMMAND.get(command.getClass())).filter(Objects::nonNull).forEach(diary.reached::add);
+        log.map(command -> command instanceof Command.Dated dated ? dated.command() : command)
+                .map(command -> BY_COMMAND.get(command.getClass())).filter(Objects::nonNull)
+                .forEach(diary.reached::add);
     }
 
     static void findIn(Cluster cluster) {
