@@ -96,6 +96,26 @@ Rows with another number of shards were on other machines.
 - A client with enough calls sends each to a follower of its shard. Leaders then had about twice the idle time.
 - The grid, one shard for three nodes, and one entry in flight stay. Nothing that we tried beat them.
 
+Two changes followed. On three nodes of four cores, pacing raised the median from 15-17 ms to 22-25, so up to five nodes are not paced, and
+a stream's answers wait less on more cores. And a client with too few calls for every follower now takes as many as it can fill packets
+for. On 96 machines that moved a median of 76-81 ms to 69-76, but the generators went from a third idle to nearly full, and with a flash sale
+their p99 ranged from 144 to 656 ms. That is no proven gain.
+
+## Against the prototype
+
+| The mix and a flash sale; the median generator | This release | Bare prototype | 0.3.0 |
+|---|---|---|---|
+| 96 machines, single requests at 25,000: p50; p99 | About 126; 390 | 90; 224 | 335; 2,228 |
+| 24 machines, single requests at 10,000, no sale: p50; p99 | 90; 348 | 50; 178 | |
+| 96 machines, payments alone, flat out | 948,000 | 1,582,000 | 458,000 |
+
+The other two had merchants of their own for each generator. An earlier run of the first row, which was stopped before its final check, had
+155; 546 on one generator. Packets are now level with the prototype's, 13 a payment against 15. The gap is our loop, at 17% of a core
+against 7%, which fills the slowest machines, and the fourth crossing.
+
+With only the quick compiler, 24 machines had 84; 262 through the client, against 49; 123. `InlineSmallCode=500` had 48; 125, and
+a p99 of 160-172 in its first minute against 244-261. Each ran on its own machines.
+
 ## Not built
 
 - **Forwarding the second step from the claim's leader** saves one crossing of four, or about 18 ms of 110 on 96 machines by the sums above.

@@ -44,6 +44,10 @@ shard each, the compilers took a third of the core and the loop under a third, a
 | A checkpoint every 15 s, wherever replay would take over half a second | It would cut the replay of a moderately busy shard about fourfold. It adds flushes on every node, whose cost to the tail we have not measured, and the log is kept only back to the checkpoint before last |
 | A leader that is still replaying hands over to a follower that has finished | After a loss of power only the longest log can win an election, so it has to be a hand-over. A leader does not know how much its followers have applied |
 
+On 96 machines at 25,000 payments a second through the client, answers began 12 and 14 s after the start in two runs, but recovery was poor. In the
+second, the last shard had its leader after 36 s and the last node listened after 50. Nineteen nodes began to warm up, since their neighbours
+were serving by then. The four generators' cores were full of two million retries, and the longest wait was 98 s.
+
 ## A node that could never restart
 
 The first loss of power on 96 machines left 95 of them failing at their start, and the other had failed in the same way two minutes
