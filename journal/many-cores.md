@@ -111,3 +111,23 @@ and generator together could not reach 300,000 even if their own code were free.
 - I tried to measure beside other work by raising the nodes' priority. The figures were useless: one setting ranged from 12 to 846 ms.
 - On three one-core machines at 25,000 batched payments a second, I blamed the tail on turns that were too short. Seven settings of the
   budget, switched every 8 s in one run, gave medians of 57 to 98 ms, and the default was the best. Java used 35-40% of each core.
+
+## The figures that these replaced
+
+Before the accounts left the heap, three sets of three one-core machines with 200,000 customers gave TigerBeetle 62,900, 51,600 and 66,600
+payments a second, against the rates in the table of shards above. Our p99 at 25,000 a second was 182, 489 and 427 ms with three shards.
+Four-core machines gave 250,500 against 70,600, and the bare prototype 364,000. Full answers cost 12-18% of the rate on one core.
+
+With the later code and a million customers, one shard on four cores took 230,000 and three took 243,000, and one shard had under half the
+latency at 25,000 a second. So the cost of the new default on larger machines was smaller than we had feared.
+
+| the mix on one-core machines, then | load | p50, ms | p99, ms |
+|---|---|---|---|
+| 12, with 60 million accounts | 10,000 through the Java client | 170 | 442 |
+| | 25,000 and a flash sale, through the client | 2,568 | 7,025 |
+| 24 | 25,000 through the client | 89-108 | 161-214 |
+| 96 | 25,000 as single requests | 215-243 | 496-847 |
+| | the same on 0.3.0 | 223-270 | 768-984 |
+| 249 | 25,000 through the client | 79 | 253 |
+| | 25,000 as single requests | 172 | 644 |
+| | the same and a flash sale | 220 | 770 |

@@ -5,7 +5,8 @@ The manual gives each figure with its method. These are the commits that were me
 | Figure | Commit |
 |---|---|
 | [One machine](../docs/performance.md#on-one-machine) | f28d32b, against ccc6270 (0.3.0) |
-| [Against TigerBeetle](../docs/performance.md#against-tigerbeetle) | a5227aa |
+| [Against TigerBeetle](../docs/performance.md#against-tigerbeetle) | a7cf54a |
+| [The mix on three small machines](../docs/performance.md#the-standard-mix) | 330293b |
 | [The mix beside stalled callers](../docs/testing.md#behaviour-under-faults) | a5227aa |
 | [The audit's cost](../docs/audit.md#measured) | d84a73b; the earlier `verify` 3a7d83d |
 | [Growing from 3 to 12 nodes](../docs/cluster.md) | e09a8f1 to c33a8e6 |

@@ -74,3 +74,9 @@ slow accidents, large clusters and tiny checkpoints. More stories brought it bac
 - **Failover** took 232, 259 and 329 ms after a kill, and 286, 319 and 354 ms after a pause, at 10,000 payments a second of the mix, with three nodes and the load
   on one eight-core machine. In one run's log the election itself took 11 ms. We left the timeout at 200 ms.
 - **A new cluster still waits for all its founders.** [The story against a majority](coming-back.md#the-first-start) needs only one lost disk, so no model could show it safe.
+
+## A second run, after the fixes
+
+115,200 seeds on a7cf54a gave five failures. Three waited in vain for every answer, and the two of them that we read were lists again. In 33882339 a
+log's directory vanished under a running replica, which looked like a deletion by the product. A node that the story had declared lost had been restarted
+at that instant by an aimed crash, and the story later erased its disk. In 33816371 a cluster did not get well after a forced quorum. That one is not diagnosed.
