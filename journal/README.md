@@ -76,3 +76,4 @@ One file for each design decision: the problem, the options with their numbers, 
 | [Pacing](pacing.md) | Links take turns for a node's packets, and a client sends to followers |
 | [Slow leaders](slow-leaders.md) | When a leader moves off a machine |
 | [Seeking windows](seeking-windows.md) | Crashes aimed at rare moments of a disk, and what 800,000 seeds found |
+| [Power loss](power-loss.md) | Why a request waited 155 s after every node lost power |

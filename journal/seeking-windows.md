@@ -79,4 +79,5 @@ slow accidents, large clusters and tiny checkpoints. More stories brought it bac
 
 115,200 seeds on a7cf54a gave five failures. Three waited in vain for every answer, and the two of them that we read were lists again. In 33882339 a
 log's directory vanished under a running replica, which looked like a deletion by the product. A node that the story had declared lost had been restarted
-at that instant by an aimed crash, and the story later erased its disk. In 33816371 a cluster did not get well after a forced quorum. That one is not diagnosed.
+at that instant by an aimed crash, and the story later erased its disk. Seed 33816371, whose cluster did not get well, had the same cause. Both pass
+now that only a stopped node is erased.

@@ -90,7 +90,9 @@ record ForcedQuorums(Cluster cluster, Traffic traffic, Operator operator, Random
         traffic.burst(1000);
         runFor(random.nextInt(2000));
         for (int id : lost) {
-            if (mayErase && random.nextBoolean() && isNeededNowhere(id)) cluster.erase(id);
+            // An aimed crash at the very moment of the loss starts its node again, and a running node's disk is never swapped.
+            boolean stopped = cluster.machine(id).process() == null;
+            if (mayErase && random.nextBoolean() && stopped && isNeededNowhere(id)) cluster.erase(id);
             cluster.start(id);
         }
         operator.finish();
