@@ -132,3 +132,6 @@ doubted log ends has the later memory, so the shard in doubt gives up whatever t
 A **target** that has lost its side cannot be mended, as 0.3.0 kept no copy of the homes. Bare homes would have the wrong credit limits. So the shards name each other in a
 circle, the doubt never ends, and an exception names the slots. The first rule looked for slots with no owner. It missed those that had gone on to a third shard, which a
 node with an old map can never find.
+
+A run of 162,500 stories of all four kinds then failed four. One left such a circle unnamed. In three, a slot came back to a former home whose part of `owed:` had not yet
+rejoined, so the debt was never set from it. Each larger run has still found something.

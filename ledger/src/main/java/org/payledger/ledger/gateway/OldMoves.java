@@ -55,7 +55,7 @@ final class OldMoves {
             if (circle.isEmpty()) continue;
             BitSet range = new BitSet();
             range.set(from, to);
-            circle.stream().flatMap(OldMoves::departures).filter(move -> !hasArrived(move, histories))
+            circle.stream().flatMap(OldMoves::departures).filter(move -> isOnItsWay(move, histories))
                     .forEach(move -> range.clear(move.from(), move.to()));
             stranded.or(range);
         }
@@ -79,6 +79,11 @@ final class OldMoves {
     private static Stream<Move> departures(MoveHistory history) {
         return Stream.concat(Stream.ofNullable(history.leaving()),
                 history.steps().stream().filter(step -> step.stage() == Stage.SENT).map(Step::move));
+    }
+
+    private static boolean isOnItsWay(Move move, List<MoveHistory> histories) {
+        return !hasArrived(move, histories) && histories.stream().flatMap(history -> history.steps().stream())
+                .noneMatch(step -> step.stage() == Stage.RECEIVED && step.move().includes(move));
     }
 
     private static boolean hasArrived(Move move, List<MoveHistory> histories) {

@@ -93,7 +93,11 @@ final class Mending {
 
     Reply rejoin(String id, Reply.Standing standing) {
         Reply.Part part = standing.part();
-        if (part.shard() == territory.shard) return Reply.ABSENT;
+        if (part.shard() == territory.shard) {
+            // The slot came back to a part of owed: that no home had heard of, and which has just become the home.
+            if (header.follows(RuleVersion.V0_4)) alignDebt(Accounts.debtorOf(id));
+            return Reply.ABSENT;
+        }
         Account home = book.find(id);
         if (home == null) {
             home = book.createHome(new AccountDefinition(id, standing.kind(), standing.currency(), 0, 0));

@@ -55,8 +55,9 @@ final class ForcedQuorumTest {
 
     @Test
     void slotsThatMovedManyTimesInTheLostTimeGetOneOwner() {
-        // The last three have a grant that arrives after the mending, a frozen part with rights, and a loss in doubt.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(22_898, 32_889, 43_336)),
+        // The chosen seeds have a late grant, a frozen part with rights, a loss in doubt, and debt on a former home.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2),
+                LongStream.of(22_898, 32_889, 43_336, 2077, 13_669, 22_169)),
                 seed -> new Story(seed, true));
     }
 
@@ -69,8 +70,8 @@ final class ForcedQuorumTest {
 
     @Test
     void lostMovesOfTheReleaseBeforeAreMendedOrNamed() {
-        // The last three have a lost arrival whose source is still leaving, a move that gives way, and a second loss.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1060, 3481, 2168)),
+        // The chosen seeds have a source that is still leaving, a move that gives way, a second loss, and a redone move.
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1060, 3481, 2168, 25_744)),
                 seed -> new Story(seed, false).withOldMoves());
     }
 
