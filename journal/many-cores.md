@@ -131,3 +131,73 @@ latency at 25,000 a second. So the cost of the new default on larger machines wa
 | 249 | 25,000 through the client | 79 | 253 |
 | | 25,000 as single requests | 172 | 644 |
 | | the same and a flash sale | 220 | 770 |
+
+## The last comparison with 0.3.0, before these changes
+
+This is what the manual said of f28d32b.
+
+On one 32-core machine that also runs the load, three nodes take about 430,000 batched payments a second, and about 74,000
+of the [standard mix](../docs/performance.md#running-the-benchmark) as single requests. **On such a machine this release is slower than 0.3.0.**
+A batched payment costs a fifth less CPU, but a payment of the mix as single requests costs nearly half as much again.
+
+Each figure is the median of three runs, with their range. Rates are payments a second, latencies are those of payments,
+and CPU is that of all three nodes for one payment.
+
+| load | | this release | 0.3.0 |
+|---|---|---|---|
+| Mix, 50,000 | p50, ms | 18 (15-25) | 8.0 (7.8-11) |
+| | p99, ms | 87 (49-98) | 16 (15-23) |
+| | CPU, µs | 355 (335-360) | 244 (242-255) |
+| Mix, 70,000 | p50, ms | 37 (29-282) | 12 (11-15) |
+| | p99, ms | 95 (88-667) | 24 (23-31) |
+| | CPU, µs | 268 (261-271) | 185 (181-191) |
+| Mix, 100,000 | rate taken | 74,000 (72,000-76,000) | all |
+| | p50, ms | 1,070 (991-1,316) | 22 (20-35) |
+| | p99, ms | 3,762 (3,465-3,856) | 90 (81-181) |
+| | CPU, µs | 244 (243-245) | 154 (149-159) |
+| Mix, 150,000 | rate taken | 68,000 (67,000-68,000) | 109,000 (102,000-115,000) |
+| Mix, 25,000, and a sudden 6,000 to one merchant | p50, ms | 6.3 (5.9-6.3) | 5.7 (5.6-5.8) |
+| | p99, ms | 36 (21-43) | 11 (11-12) |
+| | that merchant's p99, ms | 97 (22-109) | 11 (11-12) |
+| Payments alone, batched, flat out | rate | 429,000 (428,000-447,000) | 526,000 (523,000-534,000) |
+| | CPU, µs | 26 (26-28) | 33 (33-35) |
+| Mix through the Java client, 100,000 | p50, ms | 32 (13-37) | |
+| | p99, ms | 203 (90-210) | |
+| | CPU, µs | 106 (93-112) | |
+| The same, 200,000 | rate taken | 136,000 (124,000-136,000) | |
+| A node is killed under the mix at 25,000 | longest wait, ms | not measured | 291 (246-312) |
+
+In another sitting, PostgreSQL 15 with two standbys took 23,600-24,200 payments a second on such a machine, without HTTP,
+notifications or reads. [The journal](figures-of-0.3.0.md) has that run, TigerBeetle's, and the times of 0.3.0's other calls.
+
+### Against the goals
+
+These runs were not profiled, so the last column gives what their CPU times show.
+
+| goal | result | bottleneck |
+|---|---|---|
+| 150,000 of the mix as single requests, with p99 within 50 ms | **Missed.** Even 50,000 held in only one run of three | CPU for each request: at 74,000 the nodes use 18 cores and the generator 8 |
+| 400,000 through the client, likewise | **Missed.** 100,000 did not hold | Probably the generator and its client, which use 11 cores at 136,000, as the nodes do |
+| 1,500,000 payments alone | **Missed:** 429,000 | Probably the three shards, each on one event loop: the nodes use only 11 cores |
+| 12 µs of CPU for a batched payment | **Missed:** 26 µs | Not found |
+| The flash sale with p50 2 ms and p99 5 ms | **Missed:** 6.3 and 36 ms | Not found; the machine is not full |
+| TLS costs at most 5% | Not measured | |
+
+### Method
+
+```sh
+tools/drills/performance.sh                     # in this checkout, or by its path from a checkout of 0.3.0
+```
+
+This release and 0.3.0 took turns on a virtual machine with 32 AMD EPYC cores, one disk and JDK 25, in January 2027.
+It ran nothing else, and 64 GiB of its memory was touched beforehand. Its cores waited 2-50 core-seconds for their host in a run.
+Each run has a new cluster with the defaults of `payledger up`: three nodes, three shards, fsync and audit on. Keys are random
+and untagged. This release's batches ask for minimal answers, which 0.3.0 does not have.
+
+- Steps are short: 10 s flat out, 8 s for the mix and 4 s for the client, each after 2-8 s that are not measured. They follow
+  each other on one cluster, so the flash sale comes right after an overload. They do not show a large ledger's merges: for those, see
+  [a month of payments](../docs/storage.md#a-month-of-payments).
+- Every answer was checked, except that both generators were changed to accept a first answer marked as a replay, which
+  [the promises](../docs/promises.md) allow. The final balances matched after the batches and the mix.
+- Each run was stopped after 155 s. That ended this release's runs before the client's last step, the check of its
+  balances, and the kill.

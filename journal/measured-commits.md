@@ -4,7 +4,7 @@ The manual gives each figure with its method. These are the commits that were me
 
 | Figure | Commit |
 |---|---|
-| [One machine](../docs/performance.md#on-one-machine) | f28d32b, against ccc6270 (0.3.0) |
+| [One machine](../docs/performance.md#on-one-machine) | a208972 and 1236946 |
 | [Against TigerBeetle](../docs/performance.md#against-tigerbeetle) | a7cf54a |
 | [The mix on three small machines](../docs/performance.md#the-standard-mix) | 330293b |
 | [The mix beside stalled callers](../docs/testing.md#behaviour-under-faults) | a5227aa |
