@@ -30,3 +30,12 @@ command, but with steps and a warm-up of 8 s, three times each. The first run of
 | With them (051b8ef0) | 269.6, 296.5, 298.2 | 15.2, 7.0, 6.4 | 46.5, 15.8, 15.3 |
 
 In the quiet runs, CPU rose by 7% and the median latency by 1.5 ms. At 25,000 payments a second, CPU rose from 480-491 to 558-623 µs.
+
+All of these were then measured against 0.4.0 with `payledger bench --rate 25000,50000,50000 --seconds 6 --warm-up 6 --customers 200000 --merchants 5000`, in turn, three times each.
+
+| Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| 0.4.0 (dedaf329) | 281.2, 288.2, 296.5 | 5.0, 5.1, 5.2 | 26.8, 12.8, 12.5 |
+| With them all (d7ac379e) | 315.6, 305.6, 304.4 | 8.7, 7.6, 6.9 | 54.5, 17.3, 17.9 |
+
+The median CPU rose by 6%, and the median latency by 2.5 ms.
