@@ -17,6 +17,10 @@ public record ApiKey(String hash, String name, Permission permission, long creat
         return hash.equals(other.hash) && name.equals(other.name) && permission == other.permission;
     }
 
+    boolean isAdmin() {
+        return permission == Permission.ADMIN;
+    }
+
     /** The digits of its id, as a number. */
     long number() {
         return numberOf(hash);

@@ -82,7 +82,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         this.loop = loop;
         this.gateway = gateway;
         spares = new SpareKeys(cluster);
-        revocations = new Revocations(loop, gateway, cluster, spares, this::noteRevoked,
+        revocations = new Revocations(loop, gateway, cluster, root, spares, this::noteRevoked,
                 () -> copy.table().retired().stream().map(ApiKey::number).toList(), this::renew);
         cache.load().ifPresent(register -> copy = copyOf(register));
         covered = loaded() && cache.isCoveredByLists();
@@ -176,7 +176,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
      */
     public CompletableFuture<Listed> add(Gateway caller, String actor, ApiKey key) {
         return change(caller, actor, table -> table.with(key, root)).thenApply(written -> listed(written, key.id()))
-                .thenCompose(added -> added.on && key.permission() == Permission.ADMIN
+                .thenCompose(added -> added.on && key.isAdmin()
                         ? spares.keep(caller, added.key).thenApply(_ -> added)
                         : CompletableFuture.completedFuture(added));
     }
@@ -199,7 +199,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         String hash = Secrets.hash(key);
         return lookFor(key).exceptionallyCompose(failure -> {
             ApiKey own = copy.table().find(id, root).filter(found -> found.hash().equals(hash)).orElse(null);
-            if (own == null || own.permission() != Permission.ADMIN || !isRevoked(hash))
+            if (own == null || !own.isAdmin() || !isRevoked(hash))
                 return CompletableFuture.failedFuture(failure);
             CompletableFuture<Boolean> repeat = repeats.compute(hash,
                     (_, running) -> running != null && !running.isDone()
@@ -265,7 +265,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     private void poll() {
         if (closed) return;
-        renew().thenCompose(this::repair).thenComposeAsync(_ -> revocations.review(), loop)
+        renew().thenCompose(this::repair)
                 .whenComplete((_, _) -> loop.schedule(MILLISECONDS.toNanos(pollMillis()), this::poll));
     }
 
@@ -297,7 +297,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         reading = read != null;
         if (read == null) return;
         Copy before = copy;
-        gateway.register(REGISTER).thenApply(register -> adopt(register, before)).whenComplete((register, failure) -> {
+        // Until its review, a forced table may lack a key that is good, and whose holder must not be told otherwise.
+        revocations.review().thenCompose(_ -> gateway.register(REGISTER)).thenApply(register -> adopt(register, before)).whenComplete((register, failure) -> {
             loop.schedule(MILLISECONDS.toNanos(PAUSE_MILLIS), this::readIfAsked);
             if (failure == null) {
                 read.complete(register);

@@ -1,5 +1,6 @@
 package org.payledger.server.auth;
 
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -12,7 +13,8 @@ import org.payledger.ledger.model.Register;
 
 /**
  * A forced quorum on shard 0 may lose a revocation. So after each, the revocations are recovered from shards that have lost
- * nothing, or else the keys are turned off, as after a restore. A register says after how many that was last done.
+ * nothing, or else the keys are turned off, as after a restore. If no admin key is left, the operator's {@link Rescue} gives one.
+ * A register says after how many that was last done.
  */
 public final class KeyReview {
     public static final String REGISTER = "api_keys_reviewed";
@@ -26,8 +28,9 @@ public final class KeyReview {
      * Makes sure that a quorum which has just been forced is reviewed, however late. Without the register, it would pass for one
      * that an earlier release forced as soon as it had been repaired.
      */
-    public static CompletableFuture<Optional<Register>> makeDue(Gateway gateway) {
-        return gateway.register(REGISTER).thenCompose(last -> last.version() == 0
+    public static CompletableFuture<Optional<Register>> makeDue(Gateway gateway, Optional<Rescue> rescue) {
+        return rescue.map(left -> left.handOver(gateway)).orElse(completedFuture(true))
+                .thenCompose(_ -> gateway.register(REGISTER)).thenCompose(last -> last.version() == 0
                 ? gateway.compareAndSet(REGISTER, 0, CODEC.encode(new Reviewed(0)))
                 : completedFuture(Optional.<Register>empty()));
     }
@@ -38,7 +41,7 @@ public final class KeyReview {
      * @param recover gives shard 0's list the revocations that it has lost, and says whether that is surely all
      * @param hasOneCopy see {@link KeyCluster#firstShardHasOneCopy}; it completes on the gateway's loop
      */
-    static CompletableFuture<Boolean> ensure(Gateway gateway, Supplier<CompletableFuture<Boolean>> recover,
+    static CompletableFuture<Boolean> ensure(Gateway gateway, ApiKey root, Supplier<CompletableFuture<Boolean>> recover,
             Supplier<CompletableFuture<Boolean>> hasOneCopy) {
         return gateway.forcedQuorums(0).thenCompose(forced -> gateway.register(REGISTER).thenCompose(last -> {
             boolean first = last.version() == 0;
@@ -46,11 +49,30 @@ public final class KeyReview {
             // With no register, either the quorum has just lost it, or an earlier release forced that and its keys must go on.
             CompletableFuture<Boolean> isDue = first && forced > 0 ? hasOneCopy.get() : completedFuture(forced > 0);
             byte[] reviewed = CODEC.encode(new Reviewed(forced));
-            return isDue.thenCompose(due -> due ? recover.get() : completedFuture(true))
-                    .thenCompose(safe -> safe ? completedFuture(true) : edit(gateway, KeyTable::restored))
+            return isDue.thenCompose(due -> due ? review(gateway, root, forced, recover) : completedFuture(true))
                     .thenCompose(_ -> gateway.compareAndSet(REGISTER, last.version(), reviewed))
-                    .thenCompose(_ -> ensure(gateway, recover, hasOneCopy));
+                    .thenCompose(_ -> ensure(gateway, root, recover, hasOneCopy));
         }));
+    }
+
+    private static CompletableFuture<Boolean> review(Gateway gateway, ApiKey root, int forced,
+            Supplier<CompletableFuture<Boolean>> recover) {
+        return recover.get().thenCompose(whole -> Rescue.handedAfter(gateway, forced)
+                .thenCompose(rescue -> edit(gateway, table -> {
+                    KeyTable trusted = whole ? table : distrusting(table, root, rescue);
+                    return rescue.map(left -> trusted.rescuedBy(left.key(), root)).orElse(trusted);
+                })));
+    }
+
+    /** Root can be revoked only once another admin key exists, and the operator then goes over to that. */
+    private static KeyTable distrusting(KeyTable table, ApiKey root, Optional<Rescue> rescue) {
+        boolean operatorHasRoot = rescue.map(left -> left.operatorsHash().equals(root.hash())).orElse(true);
+        // Another node may have finished this review already.
+        List<ApiKey> old = table.created().stream().filter(key -> !rescue.map(Rescue::key).equals(Optional.of(key)))
+                .toList();
+        return operatorHasRoot && old.stream().noneMatch(ApiKey::isAdmin)
+                ? table.turningOff(old)
+                : table.turningOff(old).turningOff(List.of(root));
     }
 
     /** Changes the table with no admin's word. The edit must be idempotent. */

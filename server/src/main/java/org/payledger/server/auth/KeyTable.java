@@ -8,7 +8,6 @@ import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.model.Register;
-import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
 
 /**
@@ -52,7 +51,19 @@ public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> 
 
     /** A backup cannot know which of its keys were revoked after it was taken, so none is trusted. */
     public KeyTable restored() {
-        return new KeyTable(created, revoked, created.stream().map(ApiKey::hash).toList(), retired);
+        return turningOff(created);
+    }
+
+    KeyTable turningOff(List<ApiKey> keys) {
+        Stream<String> hashes = keys.stream().map(ApiKey::hash).filter(hash -> !revoked.contains(hash));
+        return new KeyTable(created, revoked, Stream.concat(off.stream(), hashes).distinct().toList(), retired);
+    }
+
+    /** Adds an admin key if none works, even to a table that is full. */
+    KeyTable rescuedBy(ApiKey key, ApiKey root) {
+        if (working(root).stream().anyMatch(ApiKey::isAdmin) || created.contains(key) || revoked.contains(key.hash()))
+            return this;
+        return new KeyTable(Stream.concat(created.stream(), Stream.of(key)).toList(), revoked, off, retired);
     }
 
     /** The keys that have not been revoked, whether on or off. */
@@ -91,7 +102,7 @@ public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> 
     KeyTable regaining(List<ApiKey> keys) {
         Stream<ApiKey> lost = keys.stream().distinct().filter(key -> !revoked.contains(key.hash())
                 && created.stream().map(ApiKey::hash).noneMatch(key.hash()::equals));
-        return new KeyTable(Stream.concat(created.stream(), lost).limit(MAX_KEYS).toList(), revoked, off, retired);
+        return new KeyTable(Stream.concat(created.stream(), lost).limit(Math.max(MAX_KEYS, created.size())).toList(), revoked, off, retired);
     }
 
     KeyTable turningOn(ApiKey key) {
@@ -100,7 +111,7 @@ public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> 
 
     KeyTable without(ApiKey key, ApiKey root) {
         if (!live(root).contains(key)) return this;
-        if (working(root).stream().noneMatch(other -> !other.equals(key) && other.permission() == Permission.ADMIN)) {
+        if (working(root).stream().noneMatch(other -> !other.equals(key) && other.isAdmin())) {
             throw new Problem(422, "last_admin_key", "create another admin key before revoking this one");
         }
         return retiring(key, root);

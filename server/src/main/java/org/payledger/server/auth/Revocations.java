@@ -70,6 +70,7 @@ final class Revocations {
     private final Loop loop;
     private final Gateway gateway;
     private final KeyCluster cluster;
+    private final ApiKey root;
     private final SpareKeys spares;
     private final Consumer<List<Long>> onRead;
     private final Supplier<List<Long>> latest;
@@ -91,15 +92,16 @@ final class Revocations {
     /**
      * @param onRead is told of each list before the lease is renewed
      * @param latest the keys that were revoked last, as far as this node's copy of the table goes
-     * @param renewKeys reads the table again
+     * @param renewKeys reads the table again, after any review that is due
      */
-    Revocations(Loop loop, Gateway gateway, KeyCluster cluster, SpareKeys spares, Consumer<List<Long>> onRead,
+    Revocations(Loop loop, Gateway gateway, KeyCluster cluster, ApiKey root, SpareKeys spares, Consumer<List<Long>> onRead,
             Supplier<List<Long>> latest,
             Supplier<CompletableFuture<?>> renewKeys) {
         this.renewKeys = renewKeys;
         this.loop = loop;
         this.gateway = gateway;
         this.cluster = cluster;
+        this.root = root;
         this.spares = spares;
         this.onRead = onRead;
         this.latest = latest;
@@ -248,7 +250,7 @@ final class Revocations {
     /** If this fails, or another shard's is under way, a later read of the list tries again. */
     private void catchUp(int shard, int forcedQuorums) {
         if (!catchingUp.isDone()) return;
-        catchingUp = review().thenCompose(_ -> renewKeys.get()).thenCompose(_ -> listOf(0)).thenAccept(first -> {
+        catchingUp = renewKeys.get().thenCompose(_ -> listOf(0)).thenAccept(first -> {
             onRead.accept(first.numbers);
             caughtUp.put(shard, forcedQuorums);
         });
@@ -256,7 +258,7 @@ final class Revocations {
 
     /** See {@link KeyReview#ensure}. On the loop. */
     CompletableFuture<Boolean> review() {
-        return KeyReview.ensure(gateway, this::recover,
+        return KeyReview.ensure(gateway, root, this::recover,
                 () -> cluster.firstShardHasOneCopy().whenCompleteAsync((_, _) -> {}, loop));
     }
 

@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
-import org.payledger.server.http.Permission;
 
 /**
  * Copies of the latest admin keys on the shards other than 0. Those shards remember the revocation of an old admin key, so they
@@ -44,7 +43,7 @@ final class SpareKeys {
     CompletableFuture<Boolean> handTo(Gateway gateway, int shard) {
         return gateway.register(KeyTable.REGISTER).thenApply(KeyTable::of)
                 .thenCompose(table -> keep(gateway, shard, table.created().reversed().stream()
-                        .filter(key -> key.permission() == Permission.ADMIN && table.isOn(key)).limit(MOST_KEYS)
+                        .filter(key -> key.isAdmin() && table.isOn(key)).limit(MOST_KEYS)
                         .toList()));
     }
 

@@ -25,16 +25,16 @@ public final class MapRecovery {
     private final ClusterContext node;
     private final MapRegister own;
     private final BooleanSupplier leads;
-    private final Supplier<CompletableFuture<?>> beforeRepair;
+    private final Supplier<CompletableFuture<?>> beforeServing;
     private volatile List<Integer> awaited = List.of();
 
     /**
      * @param own the register in this node's replica, which it reaches while nobody else may
-     * @param beforeRepair must succeed before the recovery ends, and so before shard 0 is copied again
+     * @param beforeServing must succeed before even this node's callers reach shard 0. It is repeated
      */
     public MapRecovery(ClusterContext node, MapRegister own, BooleanSupplier leads,
-            Supplier<CompletableFuture<?>> beforeRepair) {
-        this.beforeRepair = beforeRepair;
+            Supplier<CompletableFuture<?>> beforeServing) {
+        this.beforeServing = beforeServing;
         this.node = node;
         this.own = own;
         this.leads = leads;
@@ -57,7 +57,7 @@ public final class MapRecovery {
             return DONE;
         }
         // The saved map may be older than the register, or may have been damaged.
-        return own.read().thenCompose(map -> maps.isRecovering() ? ask(map, census) : DONE);
+        return beforeServing.get().thenCompose(_ -> own.read()).thenCompose(map -> maps.isRecovering() ? ask(map, census) : DONE);
     }
 
     private CompletableFuture<Void> ask(ClusterMap map, Census census) {
@@ -81,7 +81,7 @@ public final class MapRecovery {
             if (!awaited.isEmpty()) return DONE;
             return CompletableFuture.allOf(Stream.concat(leaders.stream(), staying.stream()).map(NodeReport::node)
                     .distinct().map(node.gossip()::catchUpWith)
-                    .toArray(CompletableFuture<?>[]::new)).thenCompose(_ -> beforeRepair.get()).thenRun(() -> {
+                    .toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
                         // A later map may have more shards, so the next round starts from that.
                         if (node.maps().recovered(map)) LOG.info("The cluster map has been recovered");
                     });

@@ -48,6 +48,11 @@ public record NodeDirectory(Path root) {
         return root.resolve("ordered-pid");
     }
 
+    /** What the last order to force shard 0 left for the review of the API keys. */
+    public Path rescue() {
+        return root.resolve("rescue");
+    }
+
     /** The throwaway cluster on which a starting node warms up. */
     public Path rehearsal() {
         return root.resolve("rehearsal");

@@ -1,5 +1,6 @@
 package org.payledger.server.node;
 
+import org.payledger.server.auth.Rescue;
 import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -115,7 +116,8 @@ public final class Node {
                         maps.current()::slots),
                 loop);
         recovery = new MapRecovery(cluster, new MapRegister(own, loop, maps), this::leadsFirstShard,
-                () -> own.call(KeyReview::makeDue));
+                () -> loop.offload(Loop.Workers.BACKGROUND, () -> Rescue.read(environment.directory().rescue()))
+.thenCompose(rescue -> own.call(gateway -> KeyReview.makeDue(gateway, rescue))));
         upgrade = new FullStopUpgrade(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
                 new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall, tails)::run);

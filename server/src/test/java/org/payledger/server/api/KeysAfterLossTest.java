@@ -1,5 +1,9 @@
 package org.payledger.server.api;
 
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.payledger.server.auth.Rescue;
+import org.payledger.server.http.Permission;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.server.api.TestNode.ROOT_KEY;
@@ -33,6 +37,7 @@ import org.payledger.server.routing.BackgroundGateway;
 @Execution(ExecutionMode.CONCURRENT)
 class KeysAfterLossTest {
     private static final byte[] TABLE = RowKeys.register(KeyTable.REGISTER);
+    private static final String ROOT_ID = ApiKey.idOf(Secrets.hash(ROOT_KEY));
 
     private final List<MemoryStore> stores = Stream.generate(MemoryStore::new).limit(2).toList();
     private final MemoryLedger ledger = new MemoryLedger(2, shard -> List.of(stores.get(shard)));
@@ -79,6 +84,35 @@ class KeysAfterLossTest {
         }
     }
 
+    private String anAdminKeyMadeOn(Path directory) {
+        try (TestNode node = new TestNode(ledger, directory)) {
+            return create(node, "admin").text("secret");
+        }
+    }
+
+    private void loseRegister(String name) {
+        synchronized (ledger) {
+            stores.getFirst().delete(Table.REGISTERS, RowKeys.register(name));
+        }
+    }
+
+    /** Does what the command and the survivor do once shard 0 is forced, and returns the command's new key. */
+    private String rescueByAnOperatorWith(String key) {
+        String secret = Secrets.newApiKey();
+        var rescue = new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(key));
+        var loop = new DefaultEventLoop();
+        new BackgroundGateway(ledger.gateway(loop), loop)
+                .call(gateway -> KeyReview.makeDue(gateway, Optional.of(rescue))).join();
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        return secret;
+    }
+
+    private List<Integer> statusesOnTheSurvivor(String... secrets) {
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            return Stream.of(secrets).map(secret -> status(node, secret)).toList();
+        }
+    }
+
     @Test
     void theKeysAreOffIfNoShardCanSayWhichWereRevoked() {
         List<Answer> keys = twoKeysThatTheSurvivorKnows();
@@ -99,9 +133,7 @@ class KeysAfterLossTest {
     void aQuorumThatLostTheFirstReviewIsReviewedUnlessItHasBeenRepaired(boolean repaired, int expected) {
         List<Answer> keys = twoKeysThatTheSurvivorKnows();
         revokeAndLoseThat(lost, ROOT_KEY, keys.getFirst().text("id"), 0, 1);
-        synchronized (ledger) {
-            stores.getFirst().delete(Table.REGISTERS, RowKeys.register("api_keys_reviewed"));
-        }
+        loseRegister(KeyReview.REGISTER);
         if (repaired) ledger.repair();
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, keys.getLast().text("secret"))).isEqualTo(expected);
@@ -112,13 +144,8 @@ class KeysAfterLossTest {
     void aRevokedKeyStaysOffThoughTheQuorumWasRepairedBeforeAnyReview() {
         Answer revoked = twoKeysThatTheSurvivorKnows().getFirst();
         revokeAndLoseThat(lost, ROOT_KEY, revoked.text("id"), 0, 1);
-        synchronized (ledger) {
-            stores.getFirst().delete(Table.REGISTERS, RowKeys.register("api_keys_reviewed"));
-        }
-        // The survivor does this before it lets the shard be repaired.
-        var loop = new DefaultEventLoop();
-        new BackgroundGateway(ledger.gateway(loop), loop).call(KeyReview::makeDue).join();
-        loop.shutdownGracefully().syncUninterruptibly();
+        loseRegister(KeyReview.REGISTER);
+        rescueByAnOperatorWith(ROOT_KEY);
         ledger.repair();
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, revoked.text("secret"))).isEqualTo(401);
@@ -126,16 +153,55 @@ class KeysAfterLossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing that survives knows of the revocation", withExceptions = AssertionError.class)
     void theRootKeyStaysRevokedThoughTheSurvivorNeverHeardOfThat() {
-        String admin;
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            admin = create(node, "admin").text("secret");
-        }
-        revokeAndLoseThat(lost, admin, ApiKey.idOf(Secrets.hash(ROOT_KEY)), 0, 1);
+        String admin = anAdminKeyMadeOn(survivor);
+        revokeAndLoseThat(lost, admin, ROOT_ID, 0, 1);
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, ROOT_KEY)).isEqualTo(401);
         }
+    }
+
+    private String replaceRootAndLoseBothSteps() {
+        String admin = anAdminKeyMadeOn(lost);
+        revokeAndLoseThat(lost, admin, ROOT_ID, 0, 1);
+        loseRegister(KeyTable.REGISTER);
+        return admin;
+    }
+
+    @Test
+    void norDoesItReturnIfTheSurvivorNeverHeardOfTheOperatorsKeyEither() {
+        String admin = replaceRootAndLoseBothSteps();
+        String rescue = rescueByAnOperatorWith(admin);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, admin, rescue)).containsExactly(401, 401, 200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "all that survives is as if root had never been revoked", withExceptions = AssertionError.class)
+    void norIfTheOperatorThenGivesTheCommandTheRevokedKey() {
+        replaceRootAndLoseBothSteps();
+        rescueByAnOperatorWith(ROOT_KEY);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY)).containsExactly(401);
+    }
+
+    @Test
+    void rootGoesOnIfItIsTheOnlyAdminKeyAndTheOperatorsAndThenNoKeyIsAdded() {
+        revokeAndLoseThat(lost, ROOT_KEY, twoKeysThatTheSurvivorKnows().getFirst().text("id"), 0, 1);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescueByAnOperatorWith(ROOT_KEY))).containsExactly(200, 401);
+    }
+
+    @Test
+    void theRescueKeyTurnsRootOnAgainAndIsNotTrustedAfterTheNextForcedQuorum() {
+        ledger.force(0);
+        ledger.force(1);
+        String rescue = rescueByAnOperatorWith("no key");
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(List.of(status(node, ROOT_KEY), status(node, rescue))).containsExactly(401, 200);
+            assertThat(node.call("POST", "/v1/api_keys/" + ROOT_ID + "/enable", "", bearer(rescue)).status())
+                    .isEqualTo(200);
+            assertThat(status(node, ROOT_KEY)).isEqualTo(200);
+        }
+        revokeAndLoseThat(lost, ROOT_KEY, ApiKey.idOf(Secrets.hash(rescue)), 0, 1);
+        assertThat(statusesOnTheSurvivor(rescue)).containsExactly(401);
     }
 
     @Test
@@ -167,11 +233,8 @@ class KeysAfterLossTest {
 
     @Test
     void theRootKeyStaysRevokedAndANewOneLetsTheOperatorBackIn() throws InterruptedException {
-        String admin;
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            admin = create(node, "admin").text("secret");
-        }
-        revokeAndLoseThat(survivor, admin, ApiKey.idOf(Secrets.hash(ROOT_KEY)), 0, 1);
+        String admin = anAdminKeyMadeOn(survivor);
+        revokeAndLoseThat(survivor, admin, ROOT_ID, 0, 1);
         try (TestNode node = new TestNode(ledger, survivor); TestNode emptied = new TestNode(ledger, lost)) {
             assertThat(status(node, ROOT_KEY)).isEqualTo(401);
             while (status(emptied, ROOT_KEY) != 401)
@@ -187,7 +250,7 @@ class KeysAfterLossTest {
     }
 
     @Test
-    void anAdminKeyWorksAfterTheReplacementOfRootIsLost() throws InterruptedException {
+    void anAdminKeyWorksAfterTheReplacementOfRootIsLost() {
         String admin;
         Answer dismissed;
         try (TestNode node = new TestNode(ledger, lost)) {
@@ -196,18 +259,9 @@ class KeysAfterLossTest {
             assertThat(node.call("DELETE", "/v1/api_keys/" + dismissed.text("id"), "", bearer(admin)).status())
                     .isEqualTo(200);
         }
-        revokeAndLoseThat(lost, admin, ApiKey.idOf(Secrets.hash(ROOT_KEY)), 0);
-        synchronized (ledger) {
-            stores.getFirst().delete(Table.REGISTERS, TABLE);
-        }
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            // The key is unknown until the review has ended.
-            while (status(node, admin) != 200) {
-                assertThat(List.of(status(node, ROOT_KEY), status(node, dismissed.text("secret")))).doesNotContain(200);
-                Thread.sleep(50);
-            }
-            assertThat(List.of(status(node, ROOT_KEY), status(node, dismissed.text("secret")))).containsOnly(401);
-        }
+        revokeAndLoseThat(lost, admin, ROOT_ID, 0);
+        loseRegister(KeyTable.REGISTER);
+        assertThat(statusesOnTheSurvivor(admin, ROOT_KEY, dismissed.text("secret"))).containsExactly(200, 401, 401);
     }
 
     @Test
@@ -227,8 +281,7 @@ class KeysAfterLossTest {
             ledger.force(0);
         }
         try (TestNode node = new TestNode(ledger, survivor)) {
-            while (status(node, admin) != 200)
-                Thread.sleep(50);
+            assertThat(status(node, admin)).isEqualTo(200);
             assertThat(node.get("/v1/api_keys").body()).contains(ApiKey.idOf(Secrets.hash(admin)));
         }
     }
@@ -246,24 +299,17 @@ class KeysAfterLossTest {
             admin = create(node, "admin");
         }
         revokeAndLoseThat(lost, ROOT_KEY, admin.text("id"), 0, 1);
-        synchronized (ledger) {
-            stores.getFirst().delete(Table.REGISTERS, TABLE);
-        }
+        loseRegister(KeyTable.REGISTER);
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(List.of(status(node, ROOT_KEY), status(node, admin.text("secret")))).containsExactly(200, 401);
         }
     }
 
     @Test
-    @ExpectedToFail(value = "any of them may have been revoked", withExceptions = AssertionError.class)
     void anAdminKeyWorksThoughRootIsRevokedAndEveryShardWasForced() {
-        String admin;
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            admin = create(node, "admin").text("secret");
-        }
-        revokeAndLoseThat(survivor, admin, ApiKey.idOf(Secrets.hash(ROOT_KEY)), 0, 1);
-        try (TestNode node = new TestNode(ledger, survivor)) {
-            assertThat(List.of(status(node, ROOT_KEY), status(node, admin))).contains(200);
-        }
+        String admin = anAdminKeyMadeOn(survivor);
+        revokeAndLoseThat(survivor, admin, ROOT_ID, 0, 1);
+        String rescue = rescueByAnOperatorWith(admin);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, admin, rescue)).containsExactly(401, 401, 200);
     }
 }

@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import org.payledger.server.auth.ApiKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,23 @@ public record ClusterDirectory(Path root) {
         } catch (JacksonException _) {
             throw new CommandFailure(accessFile() + " is not as `payledger init` wrote it");
         }
+    }
+
+    /** If the key with this id is the one in {@code cluster.json}, notes that a forced quorum must not take it to be in use. */
+    public void noteRevocation(String id) throws IOException {
+        if (holdsCluster() && id.equals(idOf(access().apiKey()))) ConfigFiles.writePrivately(revokedKey(), id);
+    }
+
+    boolean hasNotedRevocationOf(String key) throws IOException {
+        return Files.exists(revokedKey()) && Files.readString(revokedKey()).equals(idOf(key));
+    }
+
+    private static String idOf(String key) {
+        return ApiKey.idOf(Secrets.hash(key));
+    }
+
+    private Path revokedKey() {
+        return root.resolve("revoked-key");
     }
 
     /** The numbers of the nodes whose directories are here. */

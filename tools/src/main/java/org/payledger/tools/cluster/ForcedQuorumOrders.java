@@ -80,13 +80,11 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             throw new CommandFailure(
                     "--gone takes the numbers of other nodes, from 0 to " + (map.members().size() - 1));
         }
-        if (RollCall.mayPassBy(map, node)) {
-            var former = new FormerNode(directory, map.member(node));
-            if (shards.contains(0)) former.requirePresentRoot(mapFile);
-            say.accept(former.makeReachable());
-        }
+        if (RollCall.mayPassBy(map, node)) say.accept(makeReachable(directory, map.member(node)));
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
+        List<Integer> gone = orders.gone();
+        if (shards.contains(0)) say.accept(RescueKey.leaveWith(directory, mapFile));
         String pid = Long.toString(process.pid());
         Path note = directory.orderedPid();
         boolean restartedSinceLastOrder = Files.exists(note)
@@ -95,8 +93,16 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         Disk.replace(note, pid.getBytes(StandardCharsets.US_ASCII));
         if (restartedSinceLastOrder) RepeatedOrders.give(orders);
         else
-            orders.order(orders.gone(), Duration.ZERO);
+            orders.order(gone, Duration.ZERO);
         return node;
+    }
+
+    /** Clients no longer have the URL of a node that was leaving. Lists it in the {@code cluster.json} beside it, if any. */
+    private static String makeReachable(NodeDirectory directory, Member member) throws IOException {
+        var beside = new ClusterDirectory(directory.root().resolveSibling(""));
+        if (beside.holdsCluster()) beside.publishUrl(member.url());
+        return "Node " + member.id() + " was leaving the cluster. Give " + member.url() + " to your clients"
+                + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json.");
     }
 
     @Override

@@ -1,5 +1,9 @@
 package org.payledger.tools.keys;
 
+import java.io.IOException;
+import org.payledger.tools.cluster.ClusterDirectory;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Model.CommandSpec;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -22,6 +26,9 @@ import tools.jackson.databind.JsonNode;
 public final class KeysCommand {
     private static final String PATH = "/v1/api_keys";
     private static final String ID = "As listed: key_ and 16 digits.";
+
+    @Spec
+    private CommandSpec spec;
 
     private record Revoked(String id, boolean enabled) {}
 
@@ -48,6 +55,7 @@ public final class KeysCommand {
     @Command(description = "Revoke a key. When this ends, every node refuses it.")
     void revoke(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin ClusterOptions cluster,
             @Mixin Output output) {
+        note(id, cluster);
         try {
             output.fields(cluster.client().delete(pathOf(id), "id", "role"));
         } catch (LedgerException e) {
@@ -61,6 +69,16 @@ public final class KeysCommand {
                         CommandFailure.UNKNOWN);
             }
             output.fields(new Revoked(id, false));
+        }
+    }
+
+    /** It comes first, since a revocation may hold though its answer is lost. No file may stand in a revocation's way. */
+    private void note(String id, ClusterOptions cluster) {
+        try {
+            new ClusterDirectory(cluster.directory()).noteRevocation(id);
+        } catch (IOException | CommandFailure e) {
+            spec.commandLine().getErr().println("Cannot note the revocation beside cluster.json (" + e.getMessage()
+                    + "). If that file holds this key, put another in it.");
         }
     }
 

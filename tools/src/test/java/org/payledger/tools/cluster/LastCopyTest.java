@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.payledger.client.LedgerClient;
-import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.storage.files.Disk;
@@ -34,7 +33,6 @@ class LastCopyTest {
                 "127.0.0.1:" + (port + 4)).status()).isZero();
         try (var cluster = TestCluster.start(root)) {
             LocalCluster nodes = cluster.nodes();
-            String key = nodes.apiKey();
             var shoppers = new Shoppers(cluster.client().build());
             shoppers.awaitProgress();
             shoppers.stop();
@@ -51,9 +49,7 @@ class LastCopyTest {
                 nodes.kill(lost);
                 Disk.deleteTree(nodes.directory(lost).root());
             }
-            nodes.start(2);
-            while (Files.readAllLines(nodes.log(2)).stream().filter(line -> line.contains("listens on")).count() < 2)
-                Thread.sleep(100);
+            cluster.restartUntilItListens(2);
 
             // The node's directory is now as it is on a machine of its own.
             Path map = Files.move(root.resolve(OperatorsMap.FILE_NAME), dir.resolve("copy.json"));
@@ -61,13 +57,7 @@ class LastCopyTest {
             assertThat(Maps.read(map).member(2).state()).isEqualTo(Member.State.REMOVED);
             assertThat(force(nodes).err()).contains("name it with --map");
 
-            // The operator has another key, so root may have been revoked.
-            String access = Files.readString(dir.resolve("cluster.json"));
-            Files.writeString(root.resolve("cluster.json"), access.replace(key, Secrets.newApiKey()));
-            Files.delete(dir.resolve("cluster.json"));
-            assertThat(force(nodes, "--map", map.toString()).err()).contains("would accept its root key");
-
-            Files.writeString(root.resolve("cluster.json"), access);
+            Files.move(dir.resolve("cluster.json"), root.resolve("cluster.json"));
             assertThat(force(nodes, "--map", map.toString()).status()).isZero();
             assertThat(cluster.run("keys", "list", "--timeout", "120")).contains("root");
             shoppers.verify(survivor);

@@ -70,6 +70,13 @@ public record TestCluster(LocalCluster nodes) implements AutoCloseable {
         return Files.exists(authority) ? builder.trust(authority) : builder;
     }
 
+    /** Starts a node for the second time, and waits until it listens, though it may reach no shard. */
+    void restartUntilItListens(int node) throws IOException, InterruptedException {
+        nodes.start(node);
+        while (Files.readAllLines(nodes.log(node)).stream().filter(line -> line.contains("listens on")).count() < 2)
+            Thread.sleep(100);
+    }
+
     /** Polls {@code /v1/status} until it passes a test. The caller's own timeout ends the wait. */
     public JsonNode awaitStatus(Predicate<JsonNode> test) throws InterruptedException {
         LedgerClient client = client().build();

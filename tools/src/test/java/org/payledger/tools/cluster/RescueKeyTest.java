@@ -1,0 +1,45 @@
+package org.payledger.tools.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.payledger.server.auth.ApiKey;
+import org.payledger.server.auth.Secrets;
+
+/** Real processes force shard 0 on a node that has missed the replacement of the root key. */
+@Timeout(300)
+@Isolated
+class RescueKeyTest {
+    @Test
+    void rootStaysOffThoughClusterJsonStillHoldsItAndTheCommandsKeyLetsTheOperatorIn(@TempDir Path dir)
+            throws Exception {
+        try (var cluster = TestCluster.start(dir, 3, 1)) {
+            LocalCluster nodes = cluster.nodes();
+            cluster.run("verify");
+            nodes.kill(2);
+            String admin = keyIn(cluster.run("keys", "create", "ops", "--role", "admin", "--timeout", "120"));
+            String root = ApiKey.idOf(Secrets.hash(nodes.apiKey()));
+            TestCluster.command("keys", "revoke", root, "--dir", dir.toString(), "--api-key", admin, "--timeout", "5");
+            assertThat(cluster.run("keys", "list", "--api-key", admin)).doesNotContain(root);
+            nodes.kill(0);
+            nodes.kill(1);
+            cluster.restartUntilItListens(2);
+
+            String rescue = keyIn(TestCluster.command("cluster", "force-quorum", "--dir",
+                    nodes.directory(2).root().toString(), "--accept-data-loss", "0").out());
+            assertThat(cluster.run("keys", "list", "--api-key", rescue, "--timeout", "120")).contains("rescue");
+            assertThat(TestCluster.command("keys", "list", "--dir", dir.toString()).err()).contains("is off");
+        }
+    }
+
+    private static String keyIn(String output) {
+        return Pattern.compile("plk_[0-9a-f]{48}").matcher(output).results().map(MatchResult::group).findFirst()
+                .orElseThrow(() -> new AssertionError("no key in: " + output));
+    }
+}
