@@ -9,5 +9,5 @@
   The survivor also writes a record that calls for the review, before it lets shard 0 be copied again (`KeyReview.makeDue`). So the review
   happens however late the first node begins to serve.
 - **Test.** `KeysAfterLossTest.aQuorumThatLostTheFirstReviewIsReviewedUnlessItHasBeenRepaired` and
-  `aRevokedKeyStaysOffThoughTheQuorumWasRepairedBeforeAnyReview`; `ForcedMapTest.theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy`.
+  `aRevokedKeyStaysOffThoughTheQuorumWasRepairedBeforeAnyReview`; `ForcedMapTest.theKeysAreMarkedForReviewBeforeShardZeroHasASecondCopy` and `MapRecoveryTest`.
 - **Cost.** A forced cluster that is upgraded while shard 0 still has one copy has its keys reviewed.

@@ -6,7 +6,7 @@
 
 **Cause.** `cluster wait` had taken the node's URL out of `cluster.json` when it was replaced.
 
-**Fix.** `force-quorum` puts the URL back if that file lies beside the node's directory, and otherwise prints it with what to do (`FormerNode`).
+**Fix.** `force-quorum` puts the URL back if that file lies beside the node's directory, and otherwise prints it with what to do (`ForcedQuorumOrders`).
 
 **Test.** `LastCopyTest`.
 

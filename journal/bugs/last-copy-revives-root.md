@@ -6,9 +6,10 @@
 
 **Cause.** The revocation is confirmed by every node that is still in the cluster, and the old node was not.
 
-**Fix.** The command forces shard 0 on a node that was leaving only if the node's root key is the one that the operator uses now (`FormerNode`). Otherwise it says how to
-give the nodes a new one. Turning root off after every such order would have locked out the operators who never revoked it.
+**Fix.** At first the command refused the order unless the node's root key was the one that the operator used. That passed if `cluster.json` still held the revoked key, or
+if `node.json` had been edited and the node not restarted. Now the review [turns root off](root-revoked-for-good-returns.md) unless the running node's root key is the
+operator's, and the command prints a new admin key.
 
-**Test.** `LastCopyTest`.
+**Test.** `RescueKeyTest` and `KeysAfterLossTest.norDoesItReturnIfTheSurvivorNeverHeardOfTheOperatorsKeyEither`.
 
-**Cost.** On the node's own machine, that order needs `PAYLEDGER_API_KEY`. An operator who shows a revoked key there still brings it back.
+**Cost.** See that page, which also says what stays.

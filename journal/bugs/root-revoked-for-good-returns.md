@@ -3,11 +3,14 @@
 - **Found by** a tester of the fixes to API keys, a model.
 - **How it showed.** Root was revoked while a node was down, and the 503 said that it could change nothing. That node was later forced, and
   the key paid.
-- **Cause.** The message promised more than held. The revocation was not acknowledged, and no surviving disk knew of it. The root key is
-  never turned off, since the operator would have no way in.
-- **Fix.** The 503 says that a forced quorum on those nodes may bring the key back, and the runbook has the operator check the keys. The key
-  does still return in that case.
-- **Why it stays.** The survivor's disk is the same as if root had never been revoked, and then root must work, since every other key is off. Refusing the revocation
-  while a node is down would keep a leaked key working for certain, in place of a risk that it returns.
-- **Test.** `KeysAfterLossTest.theRootKeyStaysRevokedThoughTheSurvivorNeverHeardOfThat`, which is expected to fail, and `ApiKeysTest.theRootKeysRevocationIsNotDoneUntilEveryNodeHasSavedIt`.
-- **Cost.** None.
+- **Cause.** No surviving disk knew of the revocation, and the root key was never turned off, since the operator would have had no way in.
+- **Fix.** The command gives the operator [a new key](force-leaves-no-admin-key.md), so root can be turned off like the rest. It stays on only with evidence
+  that it was never revoked. The survivor must know of no other admin key, without which root cannot be revoked, and the operator must have shown root to the command.
+  `keys revoke` notes beside `cluster.json` that the key in that file no longer counts.
+- **What stays, and why no fix is possible.** Let the survivor miss both the admin key's creation and the revocation, let that be sent without the operator's directory, and let the
+  operator then show the revoked key. Every disk and every input is now the same as in a cluster that only ever had root. There root must work, since the scripts that follow
+  0.4.0's runbook go on with it. Such a revocation never got 200, unless the survivor had left the cluster or runs on an old copy of its disk. Refusing revocations
+  while a node is down would not cover those two, and would keep a leaked key working for certain.
+- **Test.** `KeysAfterLossTest.theRootKeyStaysRevokedThoughTheSurvivorNeverHeardOfThat`, and `RescueKeyTest` on real processes.
+  `KeysAfterLossTest.norIfTheOperatorThenGivesTheCommandTheRevokedKey` shows what stays, and is expected to fail.
+- **Cost.** Where root is turned off, its holders get 401 until the operator turns it on with the new key. On a node's own machine that is so unless `PAYLEDGER_API_KEY` is set.

@@ -1397,7 +1397,7 @@ components:
         id: {type: string}
         name: {type: string}
         role: {$ref: '#/components/schemas/Role'}
-        enabled: {type: boolean, description: 'False once it is revoked, and after a restore until it is turned on.'}
+        enabled: {type: boolean, description: 'False once it is revoked, and after a restore or a forced quorum until it is turned on.'}
         created: {$ref: '#/components/schemas/Time', description: Absent for the key that the cluster began with.}
         secret: {type: string}
     Problem:

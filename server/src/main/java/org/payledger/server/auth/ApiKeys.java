@@ -298,14 +298,15 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         if (read == null) return;
         Copy before = copy;
         // Until its review, a forced table may lack a key that is good, and whose holder must not be told otherwise.
-        revocations.review().thenCompose(_ -> gateway.register(REGISTER)).thenApply(register -> adopt(register, before)).whenComplete((register, failure) -> {
-            loop.schedule(MILLISECONDS.toNanos(PAUSE_MILLIS), this::readIfAsked);
-            if (failure == null) {
-                read.complete(register);
-            } else {
-                read.completeExceptionally(failure);
-            }
-        });
+        revocations.review().thenCompose(_ -> gateway.register(REGISTER)).thenApply(register -> adopt(register, before))
+                .whenComplete((register, failure) -> {
+                    loop.schedule(MILLISECONDS.toNanos(PAUSE_MILLIS), this::readIfAsked);
+                    if (failure == null) {
+                        read.complete(register);
+                    } else {
+                        read.completeExceptionally(failure);
+                    }
+                });
     }
 
     /** Whatever its version, a register is the later if it was asked for while the present copy was held. */

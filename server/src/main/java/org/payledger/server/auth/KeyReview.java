@@ -1,8 +1,8 @@
 package org.payledger.server.auth;
 
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,8 +31,8 @@ public final class KeyReview {
     public static CompletableFuture<Optional<Register>> makeDue(Gateway gateway, Optional<Rescue> rescue) {
         return rescue.map(left -> left.handOver(gateway)).orElse(completedFuture(true))
                 .thenCompose(_ -> gateway.register(REGISTER)).thenCompose(last -> last.version() == 0
-                ? gateway.compareAndSet(REGISTER, 0, CODEC.encode(new Reviewed(0)))
-                : completedFuture(Optional.<Register>empty()));
+                        ? gateway.compareAndSet(REGISTER, 0, CODEC.encode(new Reviewed(0)))
+                        : completedFuture(Optional.<Register>empty()));
     }
 
     /**

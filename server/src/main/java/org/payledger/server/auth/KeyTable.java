@@ -102,7 +102,8 @@ public record KeyTable(List<ApiKey> created, List<String> revoked, List<String> 
     KeyTable regaining(List<ApiKey> keys) {
         Stream<ApiKey> lost = keys.stream().distinct().filter(key -> !revoked.contains(key.hash())
                 && created.stream().map(ApiKey::hash).noneMatch(key.hash()::equals));
-        return new KeyTable(Stream.concat(created.stream(), lost).limit(Math.max(MAX_KEYS, created.size())).toList(), revoked, off, retired);
+        return new KeyTable(Stream.concat(created.stream(), lost).limit(Math.max(MAX_KEYS, created.size())).toList(),
+                revoked, off, retired);
     }
 
     KeyTable turningOn(ApiKey key) {

@@ -1,12 +1,12 @@
 package org.payledger.server.auth;
 
-import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.codec.Codec;

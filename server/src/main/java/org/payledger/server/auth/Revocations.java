@@ -94,7 +94,8 @@ final class Revocations {
      * @param latest the keys that were revoked last, as far as this node's copy of the table goes
      * @param renewKeys reads the table again, after any review that is due
      */
-    Revocations(Loop loop, Gateway gateway, KeyCluster cluster, ApiKey root, SpareKeys spares, Consumer<List<Long>> onRead,
+    Revocations(Loop loop, Gateway gateway, KeyCluster cluster, ApiKey root, SpareKeys spares,
+            Consumer<List<Long>> onRead,
             Supplier<List<Long>> latest,
             Supplier<CompletableFuture<?>> renewKeys) {
         this.renewKeys = renewKeys;

@@ -57,7 +57,8 @@ public final class MapRecovery {
             return DONE;
         }
         // The saved map may be older than the register, or may have been damaged.
-        return beforeServing.get().thenCompose(_ -> own.read()).thenCompose(map -> maps.isRecovering() ? ask(map, census) : DONE);
+        return beforeServing.get().thenCompose(_ -> own.read())
+                .thenCompose(map -> maps.isRecovering() ? ask(map, census) : DONE);
     }
 
     private CompletableFuture<Void> ask(ClusterMap map, Census census) {

@@ -1,6 +1,5 @@
 package org.payledger.server.node;
 
-import org.payledger.server.auth.Rescue;
 import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +20,7 @@ import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
 import org.payledger.server.auth.KeyReview;
+import org.payledger.server.auth.Rescue;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
@@ -117,7 +117,7 @@ public final class Node {
                 loop);
         recovery = new MapRecovery(cluster, new MapRegister(own, loop, maps), this::leadsFirstShard,
                 () -> loop.offload(Loop.Workers.BACKGROUND, () -> Rescue.read(environment.directory().rescue()))
-.thenCompose(rescue -> own.call(gateway -> KeyReview.makeDue(gateway, rescue))));
+                        .thenCompose(rescue -> own.call(gateway -> KeyReview.makeDue(gateway, rescue))));
         upgrade = new FullStopUpgrade(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),
                 new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall, tails)::run);

@@ -1,9 +1,5 @@
 package org.payledger.server.api;
 
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import org.payledger.server.auth.Rescue;
-import org.payledger.server.http.Permission;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.server.api.TestNode.ROOT_KEY;
@@ -12,6 +8,8 @@ import static org.payledger.server.api.TestNode.bearer;
 import io.netty.channel.DefaultEventLoop;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,7 +25,9 @@ import org.payledger.ledger.store.Table;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
+import org.payledger.server.auth.Rescue;
 import org.payledger.server.auth.Secrets;
+import org.payledger.server.http.Permission;
 import org.payledger.server.http.Routes;
 import org.payledger.server.http.Wire.Answer;
 import org.payledger.server.routing.BackgroundGateway;

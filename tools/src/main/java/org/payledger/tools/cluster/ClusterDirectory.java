@@ -1,6 +1,5 @@
 package org.payledger.tools.cluster;
 
-import org.payledger.server.auth.ApiKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.net.Address;
+import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;

@@ -1,9 +1,6 @@
 package org.payledger.tools.keys;
 
 import java.io.IOException;
-import org.payledger.tools.cluster.ClusterDirectory;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Model.CommandSpec;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -15,10 +12,13 @@ import org.payledger.server.auth.Secrets;
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
+import org.payledger.tools.cluster.ClusterDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** {@code payledger keys}. */
