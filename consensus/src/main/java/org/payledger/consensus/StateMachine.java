@@ -3,6 +3,7 @@ package org.payledger.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.storage.DamagedStore;
@@ -72,6 +73,19 @@ public interface StateMachine<A> {
      */
     default long logCacheBytes() {
         return Long.MAX_VALUE;
+    }
+
+    /** Whether a forced quorum must ask {@link #countKept} before it commits entries. */
+    default boolean checksTails() {
+        return false;
+    }
+
+    /**
+     * Says how many of the entries that follow the applied ones a forced quorum may commit. It must keep any that the group had
+     * committed. If the future fails, it is asked again, and the order waits.
+     */
+    default CompletableFuture<Integer> countKept(List<ByteBuffer> tail) {
+        return CompletableFuture.completedFuture(tail.size());
     }
 
     /** Says that {@link #apply} will not get this attachment. Its entry may be committed all the same. */

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ForceOrder;
@@ -41,11 +43,23 @@ final class ForcedQuorum {
         long endsAt;
         long askAt;
         int undecided = Raft.NOBODY;
+        /** The check of the {@link Tail}, and where the log ended when it began. */
+        @Nullable
+        CompletableFuture<Position> lastKept;
+        @Nullable
+        Position checkedEnd;
+        /** Why the last check failed. */
+        @Nullable
+        String obstacle;
 
         Notice(ForceOrder order, long since, long endsAt) {
             this.order = order;
             this.since = since;
             this.endsAt = endsAt;
+        }
+
+        boolean isBeingChecked() {
+            return lastKept != null && !lastKept.isCompletedExceptionally();
         }
 
         boolean isGone(int node) {
@@ -109,16 +123,17 @@ final class ForcedQuorum {
         decided = false;
     }
 
-    /** Goes on with the order while the replica runs, and returns true once it has decided to obey. */
-    boolean tend(Run<?> run, long now) {
+    /** Goes on with the order while the replica runs. Once it has decided to obey, it returns the last entry to keep. */
+    @Nullable
+    Position tend(Run<?> run, long now) {
         if (run.raft.leader() != Raft.NOBODY) refusal = null;
         Notice open = notice;
-        if (open == null) return false;
+        if (open == null) return null;
         List<Integer> jury = Claims.jury(site, run);
         if (now - open.since > site.timing().solitude())
             jury.stream().filter(run.raft::hears).forEach(open.running::add);
-        if (now - open.since > LIFE_NANOS) {
-            decline("node " + open.undecided
+        if (now - open.since > LIFE_NANOS && !open.isBeingChecked()) {
+            decline(open.obstacle != null ? open.obstacle : "node " + open.undecided
                     + " has not yet opened its files, or knows of nodes that this one does not");
         } else if (run.raft.leader() != Raft.NOBODY) {
             decline("node " + run.raft.leader() + " leads it");
@@ -127,12 +142,12 @@ final class ForcedQuorum {
         } else if (open.order.map() != null && !open.informed) {
             if (now >= open.endsAt) decline("it has not been able to save the cluster map that came with the order");
         } else if (now >= open.endsAt || jury.isEmpty() || isSettledEarly(open, run, now)) {
-            decide(open, run);
+            if (isAgreed(open, run)) return obeyOnceChecked(open, run, now);
         } else if (now >= open.askAt) {
             open.askAt = now + site.timing().timeout() / 2;
             ask(open, run, now);
         }
-        return decided;
+        return null;
     }
 
     /**
@@ -244,22 +259,44 @@ final class ForcedQuorum {
             extend(open);
     }
 
-    private void decide(Notice open, Run<?> run) {
+    private @Nullable Position obeyOnceChecked(Notice open, Run<?> run, long now) {
+        CompletableFuture<Position> check = open.lastKept;
+        Position end = run.raft.log().last();
+        if (check != null && check.isCompletedExceptionally()) {
+            open.obstacle = "it cannot tell whether its last entries were paid again on a later shard, since "
+                    + check.exceptionNow().getMessage() + ". Start or force the later shards too";
+            refusal = "its order to force a quorum waits: " + open.obstacle;
+            open.lastKept = null;
+            open.askAt = now + site.timing().timeout();
+            return null;
+        }
+        if (check == null || !end.equals(open.checkedEnd)) {
+            if (open.obstacle != null && now < open.askAt) return null;
+            check = run.tail.lastToKeep();
+            open.lastKept = check;
+            open.checkedEnd = end;
+        }
+        decided = check.state() == Future.State.SUCCESS;
+        return decided ? check.resultNow() : null;
+    }
+
+    /** It declines the order if not. */
+    private boolean isAgreed(Notice open, Run<?> run) {
         if (mayMissNodes(open)) {
             decline("shard 0 cannot say whether nodes were added without this one's knowledge, so give the order with --map");
-            return;
+            return false;
         }
         List<Integer> needed = needed(open, run);
         List<Integer> silent = needed.stream().filter(node -> !open.agreed.containsKey(node)).toList();
         if (silent.isEmpty() && isBare(open, run)) {
             decline("this replica holds nothing that was written since the shard was founded");
-            return;
+            return false;
         }
         if (silent.isEmpty()) silent = needed.stream().filter(node -> !open.bound.contains(node)).toList();
-        if (silent.isEmpty()) decided = true;
-        else
-            decline("the nodes " + silent + " do not answer, but may be running and hold the shard. Repair the"
+        if (silent.isEmpty()) return true;
+        decline("the nodes " + silent + " do not answer, but may be running and hold the shard. Repair the"
                     + " network, stop them, or name those that are down for good with --gone");
+        return false;
     }
 
     /** Whether its directory may have been copied afresh from the first set-up, long after the group began to serve. */

@@ -17,6 +17,7 @@ import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.core.Leader;
 import org.payledger.consensus.core.Lineage;
 import org.payledger.consensus.core.Message;
+import org.payledger.consensus.core.Position;
 import org.payledger.consensus.core.RaftLog;
 import org.payledger.consensus.replica.Halt.Remedy;
 import org.payledger.consensus.replica.Opening.Plan;
@@ -374,8 +375,9 @@ final class LocalReplica<A> implements Replica<A> {
     }
 
     private void tendRun(Run<A> running, long now) {
-        if (order.tend(running, now)) {
-            plan = new Plan.Force();
+        Position lastKept = order.tend(running, now);
+        if (lastKept != null) {
+            plan = new Plan.Force(lastKept);
             jobs.halt(new Halt(Remedy.RESTART, "an operator has given an order"));
         } else {
             repair.tend(running, jobs, now);

@@ -6,6 +6,7 @@ import org.payledger.consensus.Origin;
 import org.payledger.consensus.StateMachine;
 import org.payledger.consensus.checkpoint.Manifest;
 import org.payledger.consensus.core.Lineage;
+import org.payledger.consensus.core.Position;
 import org.payledger.consensus.log.Damaged;
 import org.payledger.runtime.Loop;
 import org.payledger.storage.DamagedStore;
@@ -26,7 +27,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
         /** The state machine has failed, and nobody could replace the files. */
         record Retry() implements Plan {}
 
-        record Force() implements Plan {}
+        record Force(Position lastKept) implements Plan {}
 
         record Renew(Lineage lineage) implements Plan {}
 
@@ -68,11 +69,11 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             boolean sure = files.consult(site, generation, nonce, nowMicros, startedAtMicros);
             Manifest checkpoint = files.checkpoint();
 
-            if (plan instanceof Plan.Force) {
+            if (plan instanceof Plan.Force(Position lastKept)) {
                 LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
-                        site.group(), files.last());
+                        site.group(), lastKept);
                 // Of two quorums that were forced apart, the later has probably served since the other was given up.
-                files.forceQuorum(nowMicros << 10 | (nonce & 1023));
+                files.forceQuorum(nowMicros << 10 | (nonce & 1023), lastKept);
                 // The order has made this log the whole truth.
                 site.witness().vouch(files.log(), generation, nowMicros);
                 sure = true;

@@ -90,9 +90,10 @@ record ReplicaFiles(Log log, Manifest checkpoint) implements Closeable {
     }
 
     /** Begins a lineage in which this node is the only member, in one write. */
-    void forceQuorum(long id) throws IOException {
-        Position last = last();
-        long term = Math.max(log.state().term(), last.term()) + 1;
+    void forceQuorum(long id, Position lastKept) throws IOException {
+        // The end of the log may not have reached the disk.
+        Position last = lastKept.index() < last().index() ? lastKept : last();
+        long term = Math.max(log.state().term(), last().term()) + 1;
         var lineage = new Lineage(log.state().lineage().forcedQuorums() + 1, id, last.index());
         log.write(new HardState(lineage, term, HardState.NO_BALLOT, false), last.index() + 1,
                 List.of(Entry.after(last, term, Entry.Kind.MEMBERS, Membership.of(List.of(log.node())).encode())));

@@ -33,6 +33,7 @@ final class Run<A> {
     final Lineage lineage;
     final Checkpointer checkpointer;
     final SelfCheck selfCheck;
+    final Tail tail;
 
     private final Site site;
     private final Loop loop;
@@ -73,6 +74,7 @@ final class Run<A> {
                 site.network()::isDown), disk.state(), log, sure);
         writer = new LogWriter(site, jobs, raft, disk);
         applier = new Applier<>(loop, jobs, log, disk, machine, this::deferWork);
+        tail = new Tail(jobs, log, disk, applier, machine);
         reads = new Reads(loop);
         checkpointer = new Checkpointer(site, jobs, log, files, applier, machine, damage);
         selfCheck = new SelfCheck(site, jobs, log, disk, checkpointer, damage);

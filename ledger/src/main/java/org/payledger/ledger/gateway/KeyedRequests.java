@@ -367,7 +367,7 @@ final class KeyedRequests {
         return grown != null && grown.applyAsInt(slot) == keysShard ? keysShard : calls.shardOf(slot);
     }
 
-    private static @Nullable String payerOf(Order order) {
+    static @Nullable String payerOf(Order order) {
         return switch (order) {
             case Order.Payment payment -> payment.customer();
             case Order.Transfer transfer -> Accounts.isFunding(transfer.from()) ? transfer.to() : transfer.from();

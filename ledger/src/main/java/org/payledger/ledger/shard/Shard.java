@@ -49,14 +49,14 @@ public final class Shard {
     private final Prefetcher prefetcher;
     private final long keyLifeMicros;
     private final Header header;
-    private final Territory territory;
-    private final Journal journal;
+    final Territory territory;
+    final Journal journal;
     private final Recount recount;
     private final AccountBook book;
     private final Postings postings;
     private final Spans spans;
     private final Mending mending;
-    private final KeyBook keys;
+    final KeyBook keys;
     private final Leaps leaps;
     private final Holds holds;
     private final Anomalies anomalies;
@@ -66,7 +66,7 @@ public final class Shard {
     private final EarlyNotices early;
     private final KeyedNotices keyedNotices;
     private final Orders orders;
-    private final MoveLog moveLog;
+    final MoveLog moveLog;
     private final Moves moves;
     private final Fences fences;
     private final LostClaims lost;

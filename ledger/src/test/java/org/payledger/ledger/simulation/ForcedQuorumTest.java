@@ -57,6 +57,14 @@ final class ForcedQuorumTest {
     }
 
     @Test
+    void aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted() {
+        play(LongStream.range(0, SEEDS / 2), seed -> {
+            LossStory story = new LossStory(seed, seed % 4 == 3).withDeposedLeaders().withCheckedTails();
+            return seed % 3 == 0 ? story.atVersion4() : story;
+        });
+    }
+
+    @Test
     void theLostReplicasClocksMayHaveBeenAhead() {
         // In the last, a search goes on across a further loss, which has taken the record of where the loss began.
         play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(8_001_595)),

@@ -62,6 +62,8 @@ final class LossStory {
     List<Janitor> janitors;
     int moves;
     boolean deposing;
+    boolean checkingTails;
+    boolean hasLost;
     boolean clocksAhead;
     boolean restoring;
     boolean pausing;
@@ -85,6 +87,12 @@ final class LossStory {
 
     LossStory withDeposedLeaders() {
         deposing = true;
+        return this;
+    }
+
+    /** Each survivor is unsure of its last few entries, and asks the other shards about them. */
+    LossStory withCheckedTails() {
+        checkingTails = true;
         return this;
     }
 
@@ -307,8 +315,17 @@ final class LossStory {
             if (deposing) loser.deposeAfter(kept, random.nextLong(-SECOND / 10, SECOND), _ -> random.nextInt(4) > 0);
             else
                 loser.loseAllBut(kept);
+            if (checkingTails) checkTail(shard, kept);
             loser.inform(janitors.get(shard));
         }
+    }
+
+    /** While no other shard has lost anything, every entry that was committed must be kept. */
+    void checkTail(int shard, int committed) {
+        SimulatedShard loser = world.shards.get(shard);
+        world.checkTail(shard, Math.max(0, committed - random.nextInt(12)));
+        if (!hasLost) assertThat(loser.entries()).isGreaterThanOrEqualTo(committed);
+        hasLost = true;
     }
 
     void trade(int steps) {

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Decoder;
 import org.payledger.ledger.gateway.Janitor;
@@ -13,11 +14,13 @@ import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
+import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.HeldBack;
 import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.shard.TailRehearsal;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
 
@@ -189,20 +192,37 @@ final class SimulatedShard {
 
     /** The store of a follower that applied the same log, and answered no reads. */
     MemoryStore follower() {
+        return storeAfter(log.size());
+    }
+
+    /** What the entries beyond these would do, to a replica that has yet to apply them. */
+    Tail tailAfter(int committed) {
+        MemoryStore rows = storeAfter(committed);
+        return TailRehearsal.of(open.apply(rows), IntStream.range(committed, log.size())
+                .mapToObj(i -> new TailRehearsal.Entry(copy -> begin(i, copy),
+                        log.get(i).frames.stream().map(Decoder::new).toList()))
+                .toList()).apply(rows);
+    }
+
+    private MemoryStore storeAfter(int entries) {
         MemoryStore copy = new MemoryStore();
         Shard follower = open.apply(copy);
-        for (int i = 0; i <= log.size(); i++) {
+        for (int i = 0; i <= entries; i++) {
             if (restores.contains(i)) {
                 LostClaims.restartCount(copy);
                 follower = open.apply(copy);
             }
-            if (i == log.size()) break;
-            LogEntry entry = log.get(i);
-            follower.begin(circumstances.get(i).version, entry.clock, entry.stopwatch,
-                    circumstances.get(i).forcedQuorums);
-            entry.finishOn(follower);
+            if (i == entries) break;
+            begin(i, follower);
+            log.get(i).finishOn(follower);
         }
         return copy;
+    }
+
+    private void begin(int index, Shard follower) {
+        LogEntry entry = log.get(index);
+        Circumstances then = circumstances.get(index);
+        follower.begin(then.version, entry.clock, entry.stopwatch, then.forcedQuorums);
     }
 
     private static boolean isStampedWithin(byte[] frame, long from, long to) {

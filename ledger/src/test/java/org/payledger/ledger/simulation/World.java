@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
@@ -18,6 +19,7 @@ import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.ShardPort.Access;
+import org.payledger.ledger.gateway.TailCheck;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Entry;
@@ -219,6 +221,16 @@ public final class World {
                 .mapToObj(position -> ShortRecords.read(store::read, position))
                 .filter(record -> !(record.cause() instanceof Cause.Hold))
                 .collect(Collectors.groupingBy(Transaction::time, Collectors.counting())).values());
+    }
+
+    /** Does what a survivor does before it obeys an order, given how many of its entries it knows to be committed. */
+    void checkTail(int shard, int committed) {
+        SimulatedShard survivor = shards.get(shard);
+        List<Integer> others = IntStream.range(0, shards.size()).filter(other -> other != shard).boxed().toList();
+        survivor.reachable = false;
+        int kept = committed + await(TailCheck.countKept(newGateway(), survivor.tailAfter(committed), _ -> others));
+        if (kept < survivor.entries()) survivor.goBackTo(kept);
+        survivor.reachable = true;
     }
 
     public void restart(int shard) {

@@ -176,7 +176,8 @@ public final class NodeReconciler {
         ClusterMap map = node.map();
         founding.opened(shard);
         leftovers.hold(shard);
-        ShardHost host = hosts.open(shard, map.rules(), map.genesis(), () -> node.map().holdersOf(shard));
+        ShardHost host = hosts.open(shard, map.rules(), map.genesis(), () -> node.map().holdersOf(shard),
+                new Heirs(node));
         var reconciler = new ShardReconciler(node, shard, host.replica());
         tended.put(shard, new Tended(reconciler, new Chore(loop, "tend shard " + shard, PERIOD,
                 () -> reconciler.tend(host.isTrusted()))));

@@ -75,7 +75,7 @@ public final class ShardHost {
     private volatile boolean suspect;
 
     ShardHost(int number, Loop loop, ShardState state, Clock clock, IntSupplier clusterVersion,
-            DistributionSummary entryBytes, DigestPeers peers,
+            DistributionSummary entryBytes, DigestPeers peers, Tails tails,
             Function<StateMachine<List<Caller>>, Replica<List<Caller>>> opener) {
         this.number = number;
         this.loop = loop;
@@ -84,7 +84,7 @@ public final class ShardHost {
         this.clock = clock;
         this.clusterVersion = clusterVersion;
         timekeeper = new Timekeeper(number, () -> loop.random().nextLong());
-        replica = opener.apply(new Machine());
+        replica = opener.apply(new Machine(tails));
         readAhead = new ReadAhead(state, replica, this::batchOf, entry -> entryBytes.record(entry.length),
                 this::settle);
         proposals = new Proposals(readAhead, loop::nanoTime, task -> loop.defer(Loop.Stage.REPLICATE, task));
@@ -360,8 +360,13 @@ public final class ShardHost {
     }
 
     private final class Machine implements StateMachine<List<Caller>> {
+        private final Tails tails;
         /** The entry whose rows a worker was last sent for. Any that are still missing are waited for. */
         private long fetchedIndex;
+
+        Machine(Tails tails) {
+            this.tails = tails;
+        }
 
         @Override
         public long restore(@Nullable Path checkpoint) throws IOException {
@@ -436,6 +441,16 @@ public final class ShardHost {
         @Override
         public CompletableFuture<?> checkpoint(long index, Path directory) {
             return state.get().store().checkpoint(index, directory);
+        }
+
+        @Override
+        public boolean checksTails() {
+            return tails.areChecked();
+        }
+
+        @Override
+        public CompletableFuture<Integer> countKept(List<ByteBuffer> tail) {
+            return state.rehearse(tail).thenCompose(tails::countKept);
         }
 
         @Override

@@ -29,6 +29,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
@@ -55,7 +56,8 @@ class ShardHostTest {
         state.restore(null);
         host = new ShardHost(0, loop, state, (_, _, _) -> Optional.of(new ShardHost.EntryDate(1, 0)),
                 RuleVersion.LATEST::number,
-                new SimpleMeterRegistry().summary("entries"), new NoPeers(),
+                new SimpleMeterRegistry().summary("entries"), new NoPeers(), 
+                new NoGrowth(),
                 LoneLeader::new);
     }
 
@@ -264,6 +266,18 @@ class ShardHostTest {
         @Override
         public CompletableFuture<Void> close() {
             throw new UnsupportedOperationException();
+        }
+    }
+
+    private static final class NoGrowth implements Tails {
+        @Override
+        public boolean areChecked() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Integer> countKept(Tail tail) {
+            throw new AssertionError("nothing is forced here");
         }
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,9 +29,9 @@ final class GrowingPastATailTest {
             script.awaitWell();
             SlotMap before = cluster.map().slots();
             SlotMap after = SlotMove.afterAll(before, 3);
-            String payer = name("payer", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2
+            String payer = Script.accountIn("payer", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2
                     && after.shardOf(slot - 500) == 1);
-            String shop = name("shop", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 1);
+            String shop = Script.accountIn("shop", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 1);
             script.callers.await(new OpenAccount(payer, "customer", "USD", 1000, 0));
             script.callers.await(new OpenAccount(shop, "merchant", "USD", 0, 0));
             var payment = new Pay("{" + shop + "}order", payer, shop, 1, 0, "USD", null);
@@ -66,10 +65,5 @@ final class GrowingPastATailTest {
             assertThat(grown).isEqualTo(slotsAreMovingAlready);
             if (!grown) assertThat(problems).anyMatch(problem -> problem.contains("nodes [" + survivor + "]"));
         }
-    }
-
-    private static String name(String prefix, IntPredicate slot) {
-        return IntStream.iterate(0, number -> number + 1).mapToObj(number -> prefix + number)
-                .filter(id -> slot.test(SlotMap.slotOf(id))).findFirst().orElseThrow();
     }
 }

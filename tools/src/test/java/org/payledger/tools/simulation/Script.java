@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.simulator.Simulation;
 
@@ -99,6 +102,12 @@ final class Script implements AutoCloseable {
     private void assertObeyed(int id, int shard) {
         assertThat(cluster.await(() -> cluster.leadersOf(shard).contains(id), Duration.ofSeconds(15)))
                 .as("the order is obeyed: %s", cluster).isTrue();
+    }
+
+    /** An id whose slot passes a test. */
+    static String accountIn(String prefix, IntPredicate slot) {
+        return IntStream.iterate(0, number -> number + 1).mapToObj(number -> prefix + number)
+                .filter(id -> slot.test(SlotMap.slotOf(id))).findFirst().orElseThrow();
     }
 
     void runFor(int seconds) {

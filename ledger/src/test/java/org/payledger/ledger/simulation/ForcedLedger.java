@@ -1,0 +1,161 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Hashes;
+import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Reply;
+import org.payledger.ledger.shard.RuleVersion;
+
+/** A ledger of three shards, one of which is forced. Ann's home survives, and the shop's is forced. */
+abstract class ForcedLedger {
+    static final int LOSER = 0;
+    static final int SURVIVOR = 1;
+    static final int THIRD = 2;
+    static final long SECOND = 1_000_000;
+    static final long FUNDS = 1000;
+    static final String USD = "USD";
+
+    final World world = new World(1, LedgerRules.defaults(1), 3, 0);
+    final SimulatedShard loser = world.shards.get(LOSER);
+    final String ann = account("ann", SURVIVOR);
+    final String shop = account("shop", LOSER);
+    final String key = key("order");
+    final Order payment = new Order.Payment(ann, shop, 100, 0, USD, Metadata.NONE);
+    final Order deposit = new Order.Transfer("funding:USD", shop, 5, USD, Metadata.NONE);
+    World.Node node = world.new Node();
+    Gateway gateway = node.gateway;
+    int surviving;
+
+    void holdBackAStepOfLaterClocks(RuleVersion version) {
+        open(version);
+        Order payout = new Order.Transfer(ann, "funding:USD", 100, USD, Metadata.NONE);
+        PausingPort port = new PausingPort(world);
+        world.setDate(LOSER, 60 * SECOND);
+        var held = new Gateway(port, world.rules, world::map).submit(key, payout);
+        world.pass(100);
+        port.pause();
+        world.pass(SECOND);
+        assertThat(loser.entries()).isGreaterThan(surviving);
+        world.setDate(LOSER, 0);
+        loser.loseAllBut(surviving);
+        mend();
+        TransactionId paid = applied(key, payout);
+        port.resume();
+        assertThat(((Outcome.Applied<Recorded>) world.await(held)).value().id()).isEqualTo(paid);
+        assertThat(balance(ann)).isEqualTo(FUNDS - 100);
+    }
+
+    /** The shop's slot leaves and is on its way back when both sides lose all of that. */
+    void holdBackAPageOfAMove(RuleVersion version) {
+        open(version);
+        int slot = SlotMap.slotOf(shop);
+        world.await(gateway.moveSlots(slot, slot + 1, THIRD));
+        Move back = ((Reply.Moving) world.send(THIRD, new Command.BeginMove(slot, slot + 1, LOSER))).move();
+        var page = (Reply.Parcels) world.send(THIRD, new Command.Pack(back, new byte[0]));
+        loser.loseAllBut(surviving);
+        world.shards.get(THIRD).loseAllBut(0);
+        mend();
+        applied(key, payment);
+        world.send(LOSER, new Command.Unpack(back, page.parcels()));
+        assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    /** Returns the map that results. */
+    SlotMap move(int slot, int target) {
+        world.await(gateway.moveSlots(slot, slot + 1, target));
+        world.adoptMove(slot, slot + 1, target);
+        return world.map;
+    }
+
+    void open(RuleVersion version) {
+        world.follow(version);
+        world.await(gateway.createAccount(new AccountDefinition(ann, AccountKind.CUSTOMER, USD, FUNDS, 0)));
+        world.await(gateway.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
+        surviving = loser.entries();
+    }
+
+    void restore() {
+        node.crashed = true;
+        world.pass(SECOND);
+        world.shards.forEach(SimulatedShard::restore);
+        node = world.new Node();
+        gateway = node.gateway;
+    }
+
+    /** The walk over the accounts waits for a run that begins with no shard in doubt. */
+    void endDoubtOnly() {
+        janitors().get(LOSER).run();
+        world.pass(SECOND);
+        assertThat(world.await(gateway.findByKey(key("unused")))).isEmpty();
+    }
+
+    void mend() {
+        tend(janitors());
+    }
+
+    List<Janitor> janitors() {
+        return IntStream.range(0, world.shards.size()).mapToObj(shard -> {
+            Janitor janitor = new Janitor(gateway, shard);
+            world.shards.get(shard).inform(janitor);
+            return janitor;
+        }).toList();
+    }
+
+    void tend(List<Janitor> janitors) {
+        for (int round = 0; round < 8; round++) {
+            janitors.forEach(Janitor::noteUnsound);
+            janitors.forEach(Janitor::run);
+            world.pass(SECOND);
+        }
+    }
+
+    void assertUnavailable(CompletableFuture<?> answer) {
+        assertThatThrownBy(() -> world.await(answer)).isInstanceOf(Unavailable.class);
+    }
+
+    TransactionId applied(String name, Order order) {
+        Outcome<Recorded> outcome = world.await(gateway.submit(name, order));
+        assertThat(outcome).isInstanceOf(Outcome.Applied.class);
+        return ((Outcome.Applied<Recorded>) outcome).value().id();
+    }
+
+    long balance(String id) {
+        return world.await(gateway.account(id)).orElseThrow().balance().longValueExact();
+    }
+
+    int slot() {
+        return KeyHash.of(Hashes.sha256(), key).slot();
+    }
+
+    String key(String prefix) {
+        return name(prefix, text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == LOSER);
+    }
+
+    String account(String prefix, int shard) {
+        return name(prefix, id -> world.genesis.shardOf(SlotMap.slotOf(id)) == shard);
+    }
+
+    static String name(String prefix, Predicate<String> wanted) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> prefix + i).filter(wanted).findFirst().orElseThrow();
+    }
+}

@@ -1,0 +1,40 @@
+package org.payledger.server.cluster;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.payledger.ledger.gateway.TailCheck;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Tail;
+import org.payledger.server.host.Tails;
+
+/**
+ * Names the shards that a {@link TailCheck} must ask. A growth moves slots to shards that were added later, apart from
+ * one that rounding may give to an earlier shard. So shards that are forced together do not wait for each other in a circle.
+ */
+record Heirs(ClusterContext node) implements Tails {
+    @Override
+    public boolean areChecked() {
+        ClusterMap map = node.map();
+        return map.placements().size() > map.genesis().shards();
+    }
+
+    @Override
+    public CompletableFuture<Integer> countKept(Tail tail) {
+        ClusterMap map = node.map();
+        int shard = tail.shard();
+        SlotMap next = map.slotsAfterMove();
+        SlotMap grown = SlotMove.afterAll(next, map.placements().size());
+        // A node that is leaving is not told when a shard is founded.
+        List<Integer> later = IntStream.range(shard + 1, map.placements().size())
+                .filter(other -> map.isFounded(other) || RollCall.mayPassBy(map, node.self())).boxed().toList();
+        return node.register().gateway.call(ledger -> TailCheck.countKept(ledger, tail, slot -> {
+            int last = grown.shardOf(slot);
+            if (last < shard) return Stream.concat(Stream.of(last), later.stream()).toList();
+            return last == shard && next.shardOf(slot) == shard && map.slots().shardOf(slot) == shard
+                    ? List.of()
+                    : later;
+        }));
+    }
+}
