@@ -1,13 +1,24 @@
-# A forced quorum can pay an opening balance whose retry was paid on another shard
+# A forced quorum committed last entries whose retries a new shard had paid
 
-**Found by** the fixer of the simulations, a model, by looking for more of [this kind](deposed-leader-pays-beside-retry.md). **Open.**
+**Found by** the fixer of the simulations, a model, by looking for more of [this kind](deposed-leader-pays-beside-retry.md).
 
-**How it shows.** A leader that is cut off during a growth logs the opening of an account. Its slot moves, and the retry opens it on the new shard. The other replicas are lost, and the old leader
-is forced. The account then holds its opening balance twice.
+**How it showed.** A leader that is cut off logs a request that takes one step. The others give its slot away, and the retry is paid on the new shard. They are then lost, and the old leader
+is forced. There were three forms: an account got its opening balance twice, a leader that had been replaced before the growth paid an order twice, and at version 4 such an order's key paid again when it was resent.
 
-**Cause.** An opening is always one entry, on the shard that owns the slot. It has no claim that could be committed first, so the two steps of a growing cluster do not cover it.
+**Cause.** Forcing committed the survivor's whole log before any other shard had been asked.
 
-**What was considered.** Refusing openings on slots that are due to move would stop them for a whole growth. Refusing them only on slots that are leaving, and waiting for every replica before each
-handover, would be exact. But every move would then stall while any replica of its source is down. Neither has been built.
+**Fix.** The survivor asks first. It needs no new rule, so it holds at cluster version 4 too.
 
-**Test.** `MendingTest.anOpeningThatADeposedLeaderLoggedIsNotPaidBesideARetryOnAnotherShard`, which is expected to fail.
+- It applies the entries that it does not know to be committed to a copy of its shard, and notes the transactions that took one step (`TailRehearsal`).
+- If the map says that the slot of such a key, payer or account may have left, it puts up a fence on each later shard and asks them (`TailCheck`).
+- A committed entry left its claim or account in the slot, with its exact time, and no other shard has a result for its key. The first entry that fails this was never committed, so the log is cut there.
+
+Only later shards are asked, so shards that are forced together do not wait for each other.
+
+**Tests.** `ReplacedSurvivorTest`, on whole nodes, pays twice without the check, and loses an acknowledged payment if every doubtful entry is cut. `ForcedTailTest` has each form.
+`ForcedQuorumTest.aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted` tries it on random stories.
+
+**Cost.** Nothing on a payment's path, or in a cluster that never grew. Otherwise the order may wait for the later shards' leaders, and for a search of their results since the survivor's log ended.
+A committed entry is cut in two rare cases, where the survivor has missed a whole move and its claim cannot be shown: the key's new shard was forced too, or the key has expired.
+
+**What was turned down.** Cutting every doubtful entry loses acknowledged writes. Waiting for every replica before each handover would stall a growth while one is down, and would not cover a replaced one.

@@ -1,6 +1,6 @@
 # A forced quorum could apply a request whose retry was paid on another shard
 
-**Found by** the fixer of the mending, a model, by reading. **One narrow case is open.**
+**Found by** the fixer of the mending, a model, by reading.
 
 **How it showed.** A leader that is cut off logs a request that it would both claim and execute. The payer's home then moves, and the retry is executed on the new home's shard.
 The other replicas are lost, and the quorum is forced on the old leader. Both transactions then exist. The key leads to the retry's, and `verify` names the other.
@@ -15,17 +15,14 @@ claim fixes its shard. One that shares its claim's entry is safe only while all 
 - Every node has that map before a new shard is founded. Its first slots then wait until each replica of the other shards has applied an entry beyond all that it can have had
   by then (`LogTails`).
 
-At version 4 this also ends the case in which only the key's slot had moved, and the key paid again, unless the leader was replaced before the growth
-(`MendingTest.soDoesWhatAReplacedLeaderPaidAtVersion4`, which is expected to fail).
+At version 4 this also ends the case in which only the key's slot had moved, and the key paid again.
 
-**Tests.** `GrowingPastATailTest`, on whole nodes, pays twice without the first rule and without the third. `MendingTest` has one for each of the first two,
+**Tests.** `GrowingPastATailTest`, on whole nodes, pays twice without the first rule and without the third. `ForcedTailTest` has one for each of the first two,
 and `whatADeposedLeaderLoggedPaysOnceAfterTheOthersMovedItsKeyAtVersion4`.
 
 **Cost.** Outside a growth, one more look at the map for each keyed request. During one, two log entries where one would do. A growth waits for a replica that is behind or halted.
 
-**What is left.** A node that has been replaced is not waited for, and its old copy can still be forced
-(`MendingTest.norIsWhatAReplacedLeaderLoggedBeforeTheGrowth`, which is expected to fail). A frame would also slip through if it left its node before the growth was known, and
-was logged only after the new shard had been founded and the replicas asked.
+**What that left.** A node that has been replaced is not waited for, and its old copy can still be forced. [The check of a survivor's last entries](deposed-leader-opens-beside-retry.md) covers that.
 
 **What was turned down.**
 

@@ -17,7 +17,7 @@ which lost an account's definition in one of 8,000 stories.
 **Cost.** In a cluster that has never been forced, eight bytes for each request in flight, and a few tests of a field. Afterwards about 20 bytes for each frame, and one
 more round trip for the requests that are in flight when a gateway first meets a shard, or slots arrive there. A new command and a new reply.
 
-**Still open at version 4,** whose nodes cannot read a password. `MendingTest.aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4` shows it.
+**Still open at version 4,** whose nodes cannot read a password. `MendingAtVersion4Test.aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4` shows it.
 The pages of a move are not fenced there at all, even with right clocks. One of 12,000 stories at version 4 met that, and `aHeldBackPageOfALostMoveReplacesNoHomeAtVersion4` shows it.
 
 So at version 4 an order now needs every node to answer or be gone, not only the shard's own. A node that has been awake for the order's 5 s has sent or given up what it held.

@@ -18,7 +18,7 @@ before the order. The janitor keeps that in a register, and searches and fences 
 searches everything. That needs no new rule. A shard in doubt shows no claim at all. At version 5 a claim with a result replaces any other, and the shard's own results
 are brought to their slots' new owners (`StrayResults`). Version 4 cannot replace a later claim, so there the doubt stays, and an exception says to finalize.
 
-**Tests.** `DeposedLeaderTest`, `MendingTest.aDeposedLeaders*`, `slotsThatADeposedLeaderHandedOver*` and `whatADeposedLeaderPaid*`, and the stories of
+**Tests.** `DeposedLeaderTest`, `MendingTest.aDeposedLeaders*`, `slotsThatADeposedLeaderHandedOver*` and `ForcedTailTest.whatADeposedLeaderPaid*`, and the stories of
 `ForcedQuorumTest` with deposed leaders.
 
 **Cost.** Replays and look-ups of old keys also get 503 while their shard is in doubt. Two new commands, `Restate` and `Adopt`. A survivor that is restarted

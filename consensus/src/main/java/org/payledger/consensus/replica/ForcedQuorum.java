@@ -133,8 +133,10 @@ final class ForcedQuorum {
         if (now - open.since > site.timing().solitude())
             jury.stream().filter(run.raft::hears).forEach(open.running::add);
         if (now - open.since > LIFE_NANOS && !open.isBeingChecked()) {
-            decline(open.obstacle != null ? open.obstacle : "node " + open.undecided
-                    + " has not yet opened its files, or knows of nodes that this one does not");
+            decline(open.obstacle != null
+                    ? open.obstacle
+                    : "node " + open.undecided
+                            + " has not yet opened its files, or knows of nodes that this one does not");
         } else if (run.raft.leader() != Raft.NOBODY) {
             decline("node " + run.raft.leader() + " leads it");
         } else if (run.raft.log().last().index() == 0) {
@@ -295,7 +297,7 @@ final class ForcedQuorum {
         if (silent.isEmpty()) silent = needed.stream().filter(node -> !open.bound.contains(node)).toList();
         if (silent.isEmpty()) return true;
         decline("the nodes " + silent + " do not answer, but may be running and hold the shard. Repair the"
-                    + " network, stop them, or name those that are down for good with --gone");
+                + " network, stop them, or name those that are down for good with --gone");
         return false;
     }
 

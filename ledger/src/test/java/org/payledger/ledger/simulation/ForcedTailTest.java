@@ -20,7 +20,8 @@ import org.payledger.ledger.shard.RuleVersion;
 
 /** The survivor's log ends with a request that took one step, and the lost replicas went on to give slots away. */
 final class ForcedTailTest extends ForcedLedger {
-    private final AccountDefinition bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
+    private final AccountDefinition bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50,
+            0);
 
     @Test
     void whatADeposedLeaderPaidIsReplayedAfterTheOthersMovedItsKey() {
@@ -70,7 +71,8 @@ final class ForcedTailTest extends ForcedLedger {
         applied(key("first"), deposit);
         surviving = loser.entries();
         move(SlotMap.slotOf(bob.id()), THIRD);
-        world.await(gateway.createAccount(new AccountDefinition(account("cy", THIRD), AccountKind.CUSTOMER, USD, 1, 0)));
+        world.await(
+                gateway.createAccount(new AccountDefinition(account("cy", THIRD), AccountKind.CUSTOMER, USD, 1, 0)));
         loser.goBackTo(surviving);
         world.send(LOSER, new Command.Create(bob, List.of()));
         force();

@@ -56,7 +56,7 @@ class ShardHostTest {
         state.restore(null);
         host = new ShardHost(0, loop, state, (_, _, _) -> Optional.of(new ShardHost.EntryDate(1, 0)),
                 RuleVersion.LATEST::number,
-                new SimpleMeterRegistry().summary("entries"), new NoPeers(), 
+                new SimpleMeterRegistry().summary("entries"), new NoPeers(),
                 new NoGrowth(),
                 LoneLeader::new);
     }

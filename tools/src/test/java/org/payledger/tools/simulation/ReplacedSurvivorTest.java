@@ -3,7 +3,6 @@ package org.payledger.tools.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -69,7 +68,8 @@ final class ReplacedSurvivorTest {
 
     @Test
     void aPaymentThatItDoesNotKnowToBeCommittedIsKept() {
-        cluster.simulation.network().lose(message -> message.to() == survivor && cluster.ids().contains(message.from()));
+        cluster.simulation.network()
+                .lose(message -> message.to() == survivor && cluster.ids().contains(message.from()));
         script.callers.once(survivor, payment);
         script.runFor(4);
         script.kill(survivor);
@@ -97,8 +97,7 @@ final class ReplacedSurvivorTest {
         assertThat(cluster.leadersOf(1)).isEmpty();
         assertThat(requireNonNull(script.node(survivor).status(1)).problem()).contains("shard 2 has no leader");
         heirs.forEach(script::start);
-        cluster.await(() -> !cluster.leadersOf(1).isEmpty(), Duration.ofSeconds(20));
-        if (cluster.leadersOf(1).isEmpty()) script.forceWithMap(survivor, 1);
+        cluster.demand("the forced quorum", () -> cluster.leadersOf(1).contains(survivor));
         lost.forEach(script::start);
         script.awaitWell();
         assertThat(balance(shop)).isOne();
