@@ -1,13 +1,16 @@
-# The exception for a doubtful release is never withdrawn
-
-This is still open. No money is wrong.
+# The exception for a doubtful release was never withdrawn
 
 **Found by** a tester of the fixes, a model.
 
-**How it shows.** A release's events come between the request for a whole refund of the next charge and that refund's notice. The `contradiction` stays open after the notice.
+**How it showed.** A release's events came between the request for a whole refund of the next charge and that refund's notice. The `contradiction` stayed open after the notice.
 
-**Cause.** It is listed for the released charge, and the event that settles it is of another charge, whose file does not know of it.
+**Cause.** It was listed for the released charge, and the event that settles it is of another charge, whose file did not know of it.
 
-**Fix.** None has been tried. Close the exception. Passing over requests that are younger than the release would spare most cases.
+**Fix.** It is noted in the file of the charge that collected the payment. Each event of that charge withdraws it once the request no longer waits for its notice.
 
-**Test.** `StripeBouncesTest.thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome`, which is expected to fail.
+**Test.** `StripeBouncesTest.thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome`.
+
+**Cost.** A read of the payment for each event of a charge that has such a note. If a third charge or a notification in the ledger's own format settles the request, it takes
+one more event of the second charge to withdraw it.
+
+**What did not work.** Taking every such release for the request ends with the right money, but meanwhile shows a refund as failed that is about to be made.

@@ -6,10 +6,13 @@
 
 **Cause.** The charge's file kept the largest running total, and the failed refund explained that.
 
-**Fix.** The file also keeps the latest total of a `charge.refunded` with its time, and the time by which each refund had failed (`RefundNotes`). A refund that had failed
+**Fix.** The file also keeps the total of each `charge.refunded` with its time, and the time by which each refund had failed (`RefundNotes`). A refund that had failed
 before a total explains none of it. The missing one is then fetched, or listed.
 
-**Test.** `StripeBouncesTest.aFailedRefundHidesNoSecondOneOfItsAmount`.
+No source was found for whether Stripe's total falls when a refund fails, so both are allowed for. A total is also explained once Stripe has listed all of the charge's refunds,
+or if a known refund was made in the second of its event.
 
-**Cost.** A few bytes in the file, which a node of 0.4.0 drops. It assumes that Stripe's total falls when a refund fails, for which no source was found. If it does not,
-a second refund after a failure is still followed, with a needless exception. A failure in the very second of the total still explains it.
+**Tests.** `StripeBouncesTest.aFailedRefundHidesNoSecondOneOfItsAmount`, and the two after it.
+
+**Cost.** A few bytes in the file. Without `api_key`, and if the total does not fall, an event that is dated later than its refund causes a needless exception.
+A failure in the very second of the total still explains it.

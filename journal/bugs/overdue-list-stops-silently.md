@@ -4,11 +4,12 @@
 
 **How it showed.** Of 20,000 payments on one shard that got no notification for a day, about 12,000 were listed as `pending_too_long`. Nothing said that there were more.
 
-**Cause.** The search waits while 10,000 are open, so that a ledger that never gets notifications does not list every payment. No page named that limit.
+**Cause.** The search waited while 10,000 were open, so that a ledger that never gets notifications would not list every payment.
 
-**Fix.** From cluster version 5, a shard whose search waits lists one `unfollowed` exception that says so, and withdraws it when it goes on. The exception names the place where the search waits, so closing it hides no later stop.
-Lifting the limit was considered and dropped: an hour's outage of the processor at peak would list 90 million payments, and bury every other exception.
+**Fix.** The limit is gone. The search for silent payments is a query, so that holds at once. Slow charges are listed by a rule, which keeps the limit until cluster version 5.
 
-**Test.** `AnomaliesTest.aShardThatStopsListingOverduePaymentsSaysSoUntilItGoesOn`.
+**Test.** `AnomaliesTest.everyOverduePaymentIsListedHoweverManyAreOpen`.
 
-**Cost.** A rule that an upgraded cluster gets at `finalize`.
+**Cost.** Two rows, or about 200 bytes, for each overdue payment. After a long outage of the processor, other exceptions are far down the list, though `status` counts each kind.
+
+**What did not work.** One exception that said that the search was waiting left the promise broken: a later payment whose notice was dropped was still never listed.

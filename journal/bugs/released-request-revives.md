@@ -13,4 +13,4 @@
 **Cost.** A read of the payment for such a release. It needs the rule of cluster version 5 that keeps a failed refund failed.
 
 **What did not work.** A request with no id and no label is matched only while no other charge has collected the payment, since it could then as well be a refund of that charge.
-If the next charge's event overtakes the release's, the request therefore stands, and is listed as a `contradiction`.
+If the next charge's event overtakes the release's, the request therefore stands, and is listed as a `contradiction` until its own notice comes.

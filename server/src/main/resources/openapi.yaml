@@ -1274,7 +1274,7 @@ components:
               amount: {type: integer}
               status: {enum: [succeeded, failed]}
               processor_id: {type: string, description: "The processor's id, if the refund is listed under another."}
-              reported: {const: false, description: Present until the processor reports a refund that you started.}
+              reported: {const: false, description: 'Present until the processor reports a refund that you started, and for one of a charge that has failed.'}
         disputes:
           type: array
           items:

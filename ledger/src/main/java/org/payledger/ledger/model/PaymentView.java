@@ -17,7 +17,7 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
      *
      * @param processorId the processor's id, if the refund is listed under another; otherwise empty
      * @param reported false for a refund that a caller asked for, until the processor reports it, and for one that
-     *        failed with another charge than the payment's
+     *        was made on a charge that has failed, and so counts for nothing
      */
     public record Line(Fact fact, String processorId, boolean reported, long reinstated) {}
 

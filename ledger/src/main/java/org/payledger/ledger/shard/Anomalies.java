@@ -52,14 +52,6 @@ final class Anomalies {
         raise(flagOf(payment, matter));
     }
 
-    /** Lists or withdraws a matter about this shard itself. */
-    void state(Matter matter, boolean holds) {
-        var flag = new Command.Flag(matter.kind(), "shard " + shard, matter.detail());
-        if (holds) raise(flag);
-        else
-            withdraw(flag);
-    }
-
     boolean isListed(Recorded payment, Matter matter) {
         return rows.get(RowKeys.anomaly(digest(flagOf(payment, matter)))) != null;
     }

@@ -3,7 +3,7 @@ package org.payledger.ledger.shard;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
 
-/** Something odd about a payment or a shard. Its text is part of its identity, so rewording one lists it again. */
+/** Something odd about a payment. Its text is part of its identity, so rewording one lists it again. */
 record Matter(Anomaly.Kind kind, String detail) {
     static final Matter FAILED_AND_SUCCEEDED = new Matter(Anomaly.Kind.CONTRADICTION,
             "reported as both failed and succeeded");
@@ -17,12 +17,6 @@ record Matter(Anomaly.Kind kind, String detail) {
     static Matter oldAmountsDiffer(Fact part) {
         return new Matter(Anomaly.Kind.CONTRADICTION,
                 (part.type().isRefund() ? "refund " : "dispute ") + part.id() + " was reported with different amounts");
-    }
-
-    static Matter overdueNotListed(long afterPosition) {
-        return new Matter(Anomaly.Kind.UNFOLLOWED,
-                "so many payments are pending_too_long that no more are listed until "
-                        + "some are closed; the search waits at record " + afterPosition);
     }
 
     static Matter amountsDiffer(Fact part) {

@@ -2,7 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.LedgerRules;
@@ -18,8 +17,8 @@ import org.payledger.ledger.store.Table;
 
 /** Lists the payments that the processor has left undecided for too long. */
 final class OverduePayments {
-    /** With this many open, the search for overdue payments waits for some to be closed. It skips none, and says that it waits. */
-    private static final int MAX_OPEN = 10_000;
+    /** Before version 5, a tick lists no slow charge while this many are open. */
+    private static final int OLD_MAX_OPEN = 10_000;
     /** A charge that is known to be under way gets this many times as long. A bank debit can take 14 business days. */
     private static final int SLOW_CHARGE_FACTOR = 21;
     private static final int SLOW_CHARGES_PER_TICK = 200;
@@ -31,8 +30,6 @@ final class OverduePayments {
     private final Header header;
     private final Journal journal;
     private final Anomalies anomalies;
-    /** What the list is known to say of the search's waiting. This only saves a read. */
-    private @Nullable Boolean shownFull;
 
     OverduePayments(Store store, LedgerRules rules, Header header, Journal journal, Anomalies anomalies) {
         slow = new Rows<>(store, Table.EXCEPTIONS, Rows.Present.class);
@@ -44,7 +41,6 @@ final class OverduePayments {
 
     /** The silent payments among the next records that are old enough. */
     Reply find() {
-        if (isFull()) return Reply.ABSENT;
         List<Long> pending = new ArrayList<>();
         long upTo = header.overduePosition;
         for (long end = Math.min(journal.lastPosition(), upTo + Query.Overdue.PAGE); upTo < end; upTo++) {
@@ -59,19 +55,16 @@ final class OverduePayments {
         for (long position : command.positions()) {
             if (isSilent(position)) anomalies.raise(journal.read(position), Matter.OVERDUE);
         }
-        showFull(false);
         header.overduePosition = Math.max(header.overduePosition, command.upTo());
-        showFull(isFull());
         return Reply.OK;
     }
 
     /** Whether a tick would look at no payment. */
     boolean isIdle() {
-        return isShown(isFull()) && (isFull() || slow.page(SLOW, key -> key[0] == SLOW[0], 0).isLast());
+        return isFull() || slow.page(SLOW, key -> key[0] == SLOW[0], 0).isLast();
     }
 
     void flagSlowCharges() {
-        showFull(isFull());
         if (isFull()) return;
         for (Rows.Row<Rows.Present> row : slow.page(SLOW, key -> key[0] == SLOW[0], SLOW_CHARGES_PER_TICK).rows()) {
             Recorded payment = journal.read(RowKeys.positionOf(row.key()));
@@ -81,26 +74,16 @@ final class OverduePayments {
         }
     }
 
-    /** Takes note of a change to a payment. */
+    /** Takes note of news of a payment. Version 4 wrote no row for a debit that follows a failed charge, so a repeat does. */
     void follow(Recorded payment, Binding before, Binding after) {
         if (isSilent(before) && !isSilent(after)) heardOf(payment.position());
-        if (isSlow(before) == isSlow(after)) return;
-        byte[] key = keyOf(payment);
+        byte[] key = RowKeys.concat(SLOW, RowKeys.position(payment.position()));
         if (isSlow(after)) {
-            slow.put(key, new Rows.Present());
-        } else {
+            if (!isSlow(before) || after.triesAgain()) slow.put(key, new Rows.Present());
+        } else if (isSlow(before)) {
             slow.delete(key);
             anomalies.close(payment, Matter.STILL_PROCESSING, "a notification arrived");
         }
-    }
-
-    /** Version 4 wrote no row for a debit that follows a failed charge, so any news of its payment does. */
-    void watchAgain(Recorded payment, Binding binding) {
-        if (isSlow(binding) && !binding.processing()) slow.put(keyOf(payment), new Rows.Present());
-    }
-
-    private static byte[] keyOf(Recorded payment) {
-        return RowKeys.concat(SLOW, RowKeys.position(payment.position()));
     }
 
     void heardOf(long payment) {
@@ -113,18 +96,8 @@ final class OverduePayments {
         return binding.processing() || (binding.triesAgain() && header.follows(RuleVersion.V0_5));
     }
 
-    private boolean isShown(boolean full) {
-        return !header.follows(RuleVersion.V0_5) || (shownFull != null && shownFull == full);
-    }
-
-    private void showFull(boolean full) {
-        if (isShown(full)) return;
-        anomalies.state(Matter.overdueNotListed(header.overduePosition), full);
-        shownFull = full;
-    }
-
     private boolean isFull() {
-        return header.openAnomalies(Anomaly.Kind.PENDING_TOO_LONG) >= MAX_OPEN;
+        return !header.follows(RuleVersion.V0_5) && header.openAnomalies(Anomaly.Kind.PENDING_TOO_LONG) >= OLD_MAX_OPEN;
     }
 
     private boolean isSilent(long position) {

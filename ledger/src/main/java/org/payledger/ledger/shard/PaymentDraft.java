@@ -136,9 +136,13 @@ final class PaymentDraft {
         visible |= next.collected() != known.collected() || next.failed() != known.failed()
                 || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
         attempts.set(attempt, next);
-        if (version5 && storedParts > 0 && cancels(next) && !cancels(known)) {
+        // A repeated failure counts too, since version 4 cancelled nothing.
+        if (version5 && storedParts > 0 && cancels(next) && (ended || !cancels(known))) {
             for (PaymentPart part : rows.parts(payment)) {
-                if (part instanceof Refund refund && refund.tries().failures().contains(attempt)) put(refund.cancel());
+                if (part instanceof Refund refund
+                        && (refund.attempts().contains(attempt) || refund.tries().failures().contains(attempt))) {
+                    put(refund.cancel());
+                }
             }
         }
     }
@@ -151,7 +155,7 @@ final class PaymentDraft {
         return index;
     }
 
-    /** Whether a request that failed under an attempt has failed for the payment, although that one is not bound. */
+    /** Whether a request that was carried out under an attempt has ended with it, so that it takes nothing of the next. */
     private static boolean cancels(Attempt attempt) {
         return Binding.hasEnded(attempt) && attempt.charge().trusted();
     }
@@ -171,8 +175,9 @@ final class PaymentDraft {
     }
 
     private Refund withFailure(Refund refund, Fact fact) {
-        if (!version5 || attempt == NO_CHARGE || fact.type() != Fact.Type.REFUND_FAILED) return refund;
-        return cancels(attempts.get(attempt)) ? refund.failedUnder(attempt).cancel() : refund.failedUnder(attempt);
+        if (!version5 || attempt == NO_CHARGE) return refund;
+        Refund tried = fact.type() == Fact.Type.REFUND_FAILED ? refund.failedUnder(attempt) : refund;
+        return cancels(attempts.get(attempt)) ? tried.cancel() : tried;
     }
 
     /** The attempts of a refund once it has been reported under the notice's too. */

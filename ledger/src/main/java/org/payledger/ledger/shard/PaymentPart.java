@@ -54,7 +54,8 @@ public sealed interface PaymentPart {
      *
      * @param others the further attempts that it was reported under. No two of its attempts count together
      * @param failures the attempts under which its own notice, or one that names it as its request, has failed
-     * @param cancelled whether one of those has ended, so that the request no longer counts by the caller's word
+     * @param cancelled whether an attempt that it was reported under has ended, so that the request no longer counts by
+     *        the caller's word
      * @param lesser the smallest amounts of the notices that name it, without the largest of all
      */
     record Tries(List<Integer> others, List<Integer> failures, boolean cancelled, List<Long> lesser) {
@@ -161,7 +162,7 @@ public sealed interface PaymentPart {
         /** While none of its attempts counts. */
         Effect asAsked() {
             if (tries().cancelled) {
-                // A request with no id stays paired with the notice of its failure, whichever charge comes next.
+                // A request with no id stays paired with its notice, whichever charge comes next.
                 // If that notice has a label which no request has, the label's row stands for it.
                 long free = isFree() && alias.id.isEmpty() ? noticed : exists() ? 0 : cited;
                 return new Effect(NO_CHARGE, Deductions.NONE, free > 0 ? free : asked, 0, free > 0 ? 1 : 0);

@@ -64,7 +64,10 @@ final class PaymentViews {
         String alias = refund.alias().id();
         boolean renamed = counted.reported && refund.asked() == 0 && !alias.isEmpty() && ids.add(alias);
         if (!counted.reported && refund.tries().cancelled()) {
-            return new Line(new Fact(Fact.Type.REFUND_FAILED, refund.id(), counted.effect.amount()), "", false, 0);
+            // What a failed charge has paid out counts for nothing, but a caller must not take it for undone.
+            boolean failed = refund.failed() || !refund.tries().failures().isEmpty();
+            return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
+                    counted.effect.amount()), "", false, 0);
         }
         Fact.Type type = counted.reported ? refund.fact().type() : Fact.Type.REFUND_SUCCEEDED;
         return new Line(new Fact(type, renamed ? alias : refund.id(), counted.effect.amount()),

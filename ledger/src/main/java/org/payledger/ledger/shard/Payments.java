@@ -235,9 +235,8 @@ final class Payments {
             save(payment.recorded, next, payment.recent, recorded);
             draft.mattersBefore.addAll(before.matters());
             draft.mattersAfter.addAll(after.matters());
-            overdue.follow(payment.recorded, before, after);
         }
-        overdue.watchAgain(payment.recorded, after);
+        overdue.follow(payment.recorded, before, after);
         anomalies.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
     }

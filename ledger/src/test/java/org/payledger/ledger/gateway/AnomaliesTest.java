@@ -87,15 +87,16 @@ final class AnomaliesTest extends LedgerScript {
     }
 
     @Test
-    void aShardThatStopsListingOverduePaymentsSaysSoUntilItGoesOn() {
+    void everyOverduePaymentIsListedHoweverManyAreOpen() {
         String rich = create(on(0, "rich"), AccountKind.CUSTOMER, USD, 20_000, 0);
         List<Recorded> silent = IntStream.range(0, 14_000).mapToObj(_ -> applied(payment(rich, shop, 1, 0))).toList();
+        world.await(gateway.notify(silent.getLast().id(), Story.notice("process charge=c"), Errands.ALWAYS));
         sweepAfter(DAY);
-        assertThat(openByKind()).containsEntry(Anomaly.Kind.UNFOLLOWED, 1L);
-        assertThat(openByKind().get(Anomaly.Kind.PENDING_TOO_LONG)).isLessThan(14_000);
+        assertThat(openByKind()).isEqualTo(Map.of(Anomaly.Kind.PENDING_TOO_LONG, 13_999L));
+        sweepAfter(21 * DAY);
+        assertThat(openByKind()).isEqualTo(Map.of(Anomaly.Kind.PENDING_TOO_LONG, 14_000L));
 
         silent.subList(0, 5000).forEach(paid -> world.await(gateway.notify(paid.id(), Fact.SUCCEEDED)));
-        sweepAfter(0);
         assertThat(openByKind()).isEqualTo(Map.of(Anomaly.Kind.PENDING_TOO_LONG, 9000L));
     }
 

@@ -1,16 +1,15 @@
 package org.payledger.server.stripe;
 
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
@@ -30,8 +29,6 @@ final class ChargeFile {
     static final int MAX_ENTRIES = 500;
 
     private static final int FORMAT = 1;
-    /** Marks {@link #leftKey} among the stored exceptions, where release 0.4.0 can read past it. */
-    private static final String LEFT_KEY = "left the key ";
 
     /**
      * @param owed whether the ledger may still lack it, although its event was acknowledged
@@ -46,14 +43,13 @@ final class ChargeFile {
      * @param vouched whether the operator lists its account, or an object named the payment by id, which an unrelated
      *        account cannot do by chance
      * @param fetched whether Stripe has been asked for the charge
-     * @param listed the exceptions that may be open for it
-     * @param notes null in place of {@link RefundNotes#NONE}. Release 0.4.0 drops them, which only loses their checks
+     * @param entries the first may hold the {@link Margin}
+     * @param listed the exceptions that may be open for it, without those in the margin
      */
     record Stored(int format, @Nullable PaymentName name, String payment, boolean vouched, boolean fetched,
-            ChargeState state, List<Entry> entries, List<String> listed,
-            @Since(value = 5, ignorable = true) @Nullable RefundNotes notes) {
+            ChargeState state, List<Entry> entries, List<String> listed) {
         static final Stored EMPTY = new Stored(FORMAT, null, "", false, false, ChargeState.UNKNOWN, List.of(),
-                List.of(), null);
+                List.of());
     }
 
     final String account;
@@ -80,20 +76,28 @@ final class ChargeFile {
         vouched = stored.vouched;
         fetched = stored.fetched;
         state = stored.state;
-        notes = Objects.requireNonNullElse(stored.notes, RefundNotes.NONE);
+        Margin margin = Margin.of(stored.entries);
+        notes = margin.notes();
+        leftKey = margin.leftKey();
         entries = new ArrayList<>(stored.entries);
-        listed = new ArrayList<>(stored.listed);
-        boolean moving = !listed.isEmpty() && listed.getFirst().startsWith(LEFT_KEY);
-        leftKey = moving ? listed.removeFirst().substring(LEFT_KEY.length()) : "";
+        entries.removeIf(Margin::isIn);
+        listed = new ArrayList<>(margin.listed());
+        listed.addAll(stored.listed);
     }
 
     /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
     Stored stored() {
-        Stream<String> left = leftKey.isEmpty() ? Stream.empty() : Stream.of(LEFT_KEY + leftKey);
+        List<String> kept = listed.stream().limit(MAX_ENTRIES).toList();
+        var margin = new Margin(notes, kept.stream().filter(not(Complaints::isKnownToEarlierRelease)).toList(),
+                leftKey);
         return new Stored(FORMAT, name, payment, vouched, fetched, state,
-                entries.stream().limit(MAX_ENTRIES).toList(),
-                Stream.concat(left, listed.stream()).limit(MAX_ENTRIES).toList(),
-                notes.equals(RefundNotes.NONE) ? null : notes);
+                Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
+                kept.stream().filter(Complaints::isKnownToEarlierRelease).toList());
+    }
+
+    /** Notes exceptions before they are listed. Returns whether any is new. */
+    boolean list(List<String> complaints) {
+        return listed.addAll(complaints.stream().filter(not(listed::contains)).toList());
     }
 
     /** Adds what an object says of the charge and its adjustments. Its name is the caller's to judge. */
@@ -217,8 +221,9 @@ final class ChargeFile {
         return owed().stream().filter(one -> name == null || verdicts.of(one) == Verdict.WAITS).toList();
     }
 
+    /** Whether it is worth looking for more refunds. */
     boolean lacksRefunds() {
-        return lacksRefundsInAll() || lacksLatestRefunds();
+        return lacksRefundsInAll() || totalsThatNeedFailedRefunds().findAny().isPresent();
     }
 
     /** Whether the largest running total holds refunds that no event has described. */
@@ -226,9 +231,19 @@ final class ChargeFile {
         return !isFull() && adjustments().lacksRefunds(state.refunded(), _ -> true);
     }
 
-    /** The same for the latest total, which a refund that had failed by then cannot explain. */
-    boolean lacksLatestRefunds() {
-        return !isFull() && adjustments().lacksRefunds(notes.total(), notes::mayBeInTotal);
+    /**
+     * A total that only a failed refund could explain. Stripe does not say whether its totals leave those out, so one is
+     * believed to hold them if the refund that it announced is known.
+     */
+    Optional<RefundNotes.Total> unexplainedTotal() {
+        return totalsThatNeedFailedRefunds().filter(total -> all().stream().noneMatch(total::announces)).findFirst();
+    }
+
+    private Stream<RefundNotes.Total> totalsThatNeedFailedRefunds() {
+        if (isFull()) return Stream.empty();
+        Adjustments verdicts = adjustments();
+        return notes.totalsAfterAFailure()
+                .filter(total -> verdicts.lacksRefunds(total.amount(), notes.standingAt(total)));
     }
 
     /** The refunds that only released the charge as it failed, and that the ledger has not heard of. */

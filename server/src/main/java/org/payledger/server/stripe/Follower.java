@@ -1,15 +1,13 @@
 package org.payledger.server.stripe;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Delivery;
-import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -26,12 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
         ConnectedAccounts connected, Envelope event) {
     private static final int ATTEMPTS = 20;
-    private static final String UNNAMED = " has neither " + PaymentName.ID + " nor " + PaymentName.KEY
-            + " in its metadata";
-    private static final String TAKEN_BACK = "the ledger took for a release ";
-    private static final String PAID_OUT = "the charge has failed, but Stripe has paid out ";
 
     Result follow(Sighting sighting) {
+        boolean agrees = true;
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
@@ -39,27 +34,44 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
             file.notes = file.notes.with(sighting, event);
-            boolean agrees = naming.add(sighting.name());
+            agrees &= naming.add(sighting.name());
             agrees &= lookUp(file, naming, sighting);
             List<Notice> notices = file.send();
-            List<String> complaints = complaints(file);
-            file.listed.addAll(complaints.stream().filter(one -> !file.listed.contains(one)).toList());
             if (!opened.save()) continue;
 
             agrees &= naming.finishMove();
             Result result = deliver(file, naming, notices);
+            List<String> complaints = complaints(file);
+            if (file.list(complaints) && !opened.save()) continue;
+
             flag(file, complaints);
             List<String> settled = file.listed.stream().filter(one -> !complaints.contains(one)).toList();
             withdraw(file, settled);
             file.listed.removeAll(settled);
             file.delivered();
-            // If another node came between, it repeats this work, which is harmless.
-            opened.save();
+            // If another node came between, it repeats the rest of this work, which is harmless.
+            if (!opened.save()) withdrawSettled(file, List.of());
             if (file.vouched && !event.account().isEmpty() && api.remote() != null)
                 connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
-        throw Problem.unavailable("other nodes keep changing what is known of this charge");
+        throw contended();
+    }
+
+    private static Problem contended() {
+        return Problem.unavailable("other nodes keep changing what is known of this charge");
+    }
+
+    /** Lists a matter for another charge, whose events will settle it. */
+    private void complainOf(Charge charge, String complaint) {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            Opened opened = files.open(ledger, charge.account(), charge.id());
+            opened.file.list(List.of(complaint));
+            if (!opened.save()) continue;
+            flag(opened.file, List.of(complaint));
+            return;
+        }
+        throw contended();
     }
 
     /** Asks Stripe only for what no event has said. Returns as {@link Naming#add} does. */
@@ -92,7 +104,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (file.name == null) return agrees;
         var recollection = new Recollection(ledger, naming, file);
         recollection.recallDisputes();
-        recollection.recallRequests();
+        recollection.recallRequests(this::complainOf);
         for (Adjustment overtaken : recollection.overtakenRefunds()) {
             file.forget(overtaken);
             api.object(Sighting.Kind.REFUND, overtaken.id(), file.account)
@@ -100,7 +112,10 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }
         if (file.lacksRefunds()) recollection.recallRefunds();
         if (file.lacksRefunds()) {
-            api.refunds(file.id, file.account).ifPresent(page -> addFetched(file, page.path("data").valueStream()));
+            api.refunds(file.id, file.account).ifPresent(page -> {
+                addFetched(file, page.path("data").valueStream());
+                if (!page.path("has_more").booleanValue(false)) file.notes = file.notes.explained();
+            });
         }
         Adjustments adjustments = file.adjustments();
         for (Adjustment refund : file.all()) {
@@ -113,46 +128,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     private void addFetched(ChargeFile file, Stream<JsonNode> refunds) {
         file.add(new Sighting(file.id, null, ChargeState.UNKNOWN,
-                refunds.flatMap(refund -> Adjustment.ofRefund(refund, event.fetched()).stream()).toList()));
+                refunds.flatMap(refund -> Adjustment.ofRefund(refund, event.fetched()).stream()).toList(), null));
     }
 
     private List<String> complaints(ChargeFile file) {
-        boolean described = !file.state.currency().isEmpty();
-        if (file.name == null && described && ignoreUnnamed) return List.of();
-        List<String> complaints = new ArrayList<>();
-        if (file.name == null && file.state.holdsMoney()) complaints.add("the charge" + UNNAMED);
-        if (file.name != null && file.lacksRefundsInAll()) {
-            complaints.add("the charge has refunds of " + file.state.refunded() + " " + file.state.currency()
-                    + " in all, and the events of some have not come");
-        } else if (file.name != null && file.lacksLatestRefunds()) {
-            complaints.add("the charge had refunds of " + file.notes.total() + " " + file.state.currency() + " at "
-                    + Instant.EPOCH.plus(file.notes.time(), ChronoUnit.MICROS)
-                    + ", without those that had failed, and the events of some have not come");
-        }
-        file.waiting().forEach(one -> complaints.add(one.describe() + " is not applied, since its charge's payment, "
-                + "capture or currency is unknown or does not fit"));
-        if (file.name != null) complaints.addAll(unfollowedMoney(file));
-        return complaints.stream().distinct().toList();
-    }
-
-    /** What Stripe has moved, and the ledger's rules cannot follow. */
-    private static List<String> unfollowedMoney(ChargeFile file) {
-        List<String> complaints = new ArrayList<>(DisputeReports.contradictions(file.all()));
-        Adjustments adjustments = file.adjustments();
-        adjustments.wronglyTakenBack(file.notes.takenBack()).forEach(one -> complaints
-                .add(TAKEN_BACK + one.describe() + ", which is a refund after all and no longer counts"));
-        long paidOut = adjustments.paidOutOfFailedCharge();
-        if (paidOut > 0) {
-            complaints.add(PAID_OUT + paidOut + " " + file.state.currency() + " for its refunds and disputes");
-        }
-        return complaints;
-    }
-
-    private static Anomaly.Kind kindOf(String complaint) {
-        if (complaint.startsWith(PAID_OUT)) return Anomaly.Kind.EXCESS;
-        return DisputeReports.isContradiction(complaint) || complaint.startsWith(TAKEN_BACK)
-                ? Anomaly.Kind.CONTRADICTION
-                : Anomaly.Kind.UNMATCHED;
+        return new Complaints(ignoreUnnamed, () -> Recollection.requests(new Naming(ledger, file).view()),
+                ledger.gateway().clusterVersion() < RuleVersion.V0_5.number()).of(file);
     }
 
     private Result deliver(ChargeFile file, Naming naming, List<Notice> notices) {
@@ -173,19 +154,24 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     private void flag(ChargeFile file, List<String> complaints) {
         if (complaints.isEmpty()) return;
-        complaints.stream().map(one -> ledger.call(gateway -> gateway.flag(kindOf(one), subject(file), one)))
+        complaints.stream().map(one -> ledger.call(gateway -> gateway.flag(Complaints.kindOf(one), subject(file), one)))
                 .toList().forEach(CompletableFuture::join);
-        if (file.id.isEmpty()) return;
         // Another node may have settled one just before it was listed.
+        if (!file.id.isEmpty()) withdrawSettled(file, complaints);
+    }
+
+    /** Judges by the file as it is now: its own exceptions, and some more. */
+    private void withdrawSettled(ChargeFile file, List<String> more) {
         ChargeFile latest = files.open(ledger, file.account, file.id).file;
         if (latest.isFull()) return;
         List<String> standing = complaints(latest);
-        withdraw(file, complaints.stream().filter(one -> !standing.contains(one)).toList());
+        withdraw(file, Stream.concat(latest.listed.stream(), more.stream()).distinct()
+                .filter(one -> !standing.contains(one)).toList());
     }
 
     private void withdraw(ChargeFile file, List<String> complaints) {
         complaints.stream()
-                .map(one -> ledger.call(gateway -> gateway.withdraw(kindOf(one), subject(file), one)))
+                .map(one -> ledger.call(gateway -> gateway.withdraw(Complaints.kindOf(one), subject(file), one)))
                 .toList().forEach(CompletableFuture::join);
     }
 

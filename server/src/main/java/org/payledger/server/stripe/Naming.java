@@ -12,6 +12,7 @@ import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
+import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.api.Notification;
@@ -86,6 +87,11 @@ final class Naming {
         TransactionId id = ids.parse(Ids.PAYMENT, payment);
         if (id == null) return Optional.empty();
         return ledger.call(gateway -> gateway.find(id)).join().filter(Naming::isPayment);
+    }
+
+    /** The file's payment as it is now. */
+    PaymentView view() {
+        return find(file.payment).map(Tracked::view).orElse(PaymentView.NONE);
     }
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {

@@ -3,15 +3,15 @@ package org.payledger.server.stripe;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Page;
-import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.PaymentView;
 import org.payledger.ledger.model.Recorded;
-import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.routing.BackgroundGateway;
 
@@ -23,25 +23,35 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
         file.recallRefunds(lines());
     }
 
-    /** A request that Stripe carried out as a release would count again under the payment's next charge. */
-    void recallRequests() {
+    /**
+     * A request that Stripe carried out as a release would count again under the payment's next charge. Once that has
+     * collected the payment, a request of the same amount may as well be for it.
+     *
+     * @param doubts takes that charge, and the complaint of such a request
+     */
+    void recallRequests(BiConsumer<Charge, String> doubts) {
         for (Adjustment release : file.unsentReleases()) {
-            if (!release.request().isEmpty() || isAskedFor(release)) file.noteAskedFor(release);
+            if (!release.request().isEmpty() || isAskedFor(release, doubts)) file.noteAskedFor(release);
         }
     }
 
-    /** Once another charge has collected the payment, a request of the same amount may as well be for that, and is listed. */
-    private boolean isAskedFor(Adjustment release) {
-        PaymentView view = naming.find(file.payment).map(Tracked::view).orElse(PaymentView.NONE);
-        List<Fact> requests = view.lines().stream().filter(line -> !line.reported()).map(PaymentView.Line::fact)
-                .filter(fact -> fact.type() == Fact.Type.REFUND_SUCCEEDED && fact.amount() == release.amount())
-                .toList();
+    private boolean isAskedFor(Adjustment release, BiConsumer<Charge, String> doubts) {
+        PaymentView view = naming.view();
+        List<Fact> requests = requests(view).stream().filter(fact -> fact.amount() == release.amount()).toList();
         if (requests.isEmpty()) return false;
-        if (view.charge() == null || requests.stream().anyMatch(fact -> fact.id().equals(release.id()))) return true;
-        String detail = "the refund " + release.id() + " only released the charge, and may be the recorded refund "
-                + requests.getFirst().id() + " of " + file.payment + ", which still counts";
-        ledger.call(gateway -> gateway.flag(Anomaly.Kind.CONTRADICTION, file.id, detail)).join();
+        Charge bound = view.charge();
+        if (bound == null || bound.id().equals(file.id)
+                || requests.stream().anyMatch(fact -> fact.id().equals(release.id()))) {
+            return true;
+        }
+        doubts.accept(bound, Complaints.doubt(requests.getFirst(), release));
         return false;
+    }
+
+    /** The recorded refunds that the payment's charge has not reported. */
+    static List<Fact> requests(PaymentView view) {
+        return view.lines().stream().filter(line -> !line.reported()).map(PaymentView.Line::fact)
+                .filter(fact -> fact.type() == Fact.Type.REFUND_SUCCEEDED).toList();
     }
 
     void recallDisputes() {
@@ -79,8 +89,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     }
 
     private List<PaymentView.Line> lines() {
-        return naming.find(file.payment).map(Tracked::view)
-                .filter(view -> view.charge() == null || view.charge().id().equals(file.id)).map(PaymentView::lines)
-                .orElse(List.of());
+        PaymentView view = naming.view();
+        return view.charge() == null || view.charge().id().equals(file.id) ? view.lines() : List.of();
     }
 }

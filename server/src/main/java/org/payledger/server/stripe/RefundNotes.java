@@ -1,24 +1,84 @@
 package org.payledger.server.stripe;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Fact;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What a charge's file knows of the order of its refunds. Times are in microseconds.
  *
- * @param total the running total of refunds in the latest {@code charge.refunded}, which leaves out those that had failed
- * @param time that event's
+ * @param totals the running total of refunds in each {@code charge.refunded}, the latest first
  * @param takenBack the ids that the ledger was told had failed, since they seemed to be releases. That is final there
+ * @param turns the latest of each refund
  */
-record RefundNotes(long total, long time, List<Failure> failures, List<String> takenBack) {
-    static final RefundNotes NONE = new RefundNotes(0, 0, List.of(), List.of());
+record RefundNotes(List<Total> totals, List<Failure> failures, List<String> takenBack, List<Turn> turns) {
+    static final RefundNotes NONE = new RefundNotes(List.of(), List.of(), List.of(), List.of());
+
+    /** @param time its event's */
+    record Total(long amount, long time) {
+        boolean announces(Adjustment refund) {
+            return refund.isRefund() && refund.origin().created() == time;
+        }
+    }
 
     /** @param time the earliest by which it is known to have failed */
     record Failure(String refund, long time) {}
 
-    /** An object that was fetched may have failed long after its event, unless the event says so. */
+    /** How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again. */
+    record Turn(String refund, long time, Way way) {
+        private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
+                .thenComparingLong(Turn::time).thenComparing(Turn::way);
+
+        /** Stored by ordinal. */
+        enum Way {
+            SUCCEEDED, RETURNED, FAILED
+        }
+
+        static @Nullable Turn of(JsonNode refund, Envelope event) {
+            boolean hadLeft = refund.hasNonNull("failure_balance_transaction")
+                    || event.before().path("status").stringValue("").equals("succeeded");
+            Way way = switch (refund.path("status").stringValue("")) {
+                case "succeeded" -> Way.SUCCEEDED;
+                case "failed", "canceled" -> Way.FAILED;
+                case "requires_action" -> hadLeft ? Way.RETURNED : null;
+                default -> null;
+            };
+            return way == null ? null : new Turn(Envelope.idOf(refund), event.time(), way);
+        }
+    }
+
     RefundNotes with(Sighting sighting, Envelope event) {
+        RefundNotes next = withTotal(sighting, event);
+        Turn turn = sighting.turn();
+        if (turn == null) return next;
+        // Those that have come back are first, so that the limit drops none of them.
+        List<Turn> latest = Stream.concat(turns.stream(), Stream.of(turn))
+                .collect(Collectors.toMap(Turn::refund, one -> one, BinaryOperator.maxBy(Turn.ORDER), TreeMap::new))
+                .values().stream().sorted(Comparator.comparing(one -> one.way != Turn.Way.RETURNED))
+                .limit(ChargeFile.MAX_ENTRIES).toList();
+        return new RefundNotes(next.totals, next.failures, takenBack, latest);
+    }
+
+    /** The refunds that have come back, and have neither succeeded again nor failed. The ledger still counts them. */
+    List<String> returned() {
+        return turns.stream().filter(turn -> turn.way == Turn.Way.RETURNED).map(Turn::refund).toList();
+    }
+
+    /** Once Stripe has listed all of the charge's refunds. */
+    RefundNotes explained() {
+        return new RefundNotes(List.of(), failures, takenBack, turns);
+    }
+
+    /** An object that was fetched may have failed long after its event, unless the event says so. */
+    private RefundNotes withTotal(Sighting sighting, Envelope event) {
         if (event.time() == 0 || event.type().isEmpty()) return this;
         List<Failure> fresh = sighting.adjustments().stream()
                 .filter(one -> one.type() == Fact.Type.REFUND_FAILED && !hadFailed(one.id(), event.time() + 1))
@@ -26,20 +86,30 @@ record RefundNotes(long total, long time, List<Failure> failures, List<String> t
         List<Failure> all = Stream.concat(fresh.stream(),
                 failures.stream().filter(old -> fresh.stream().noneMatch(one -> one.refund.equals(old.refund))))
                 .limit(ChargeFile.MAX_ENTRIES).toList();
-        long refunded = sighting.state().refunded();
-        boolean later = event.is(Envelope.REFUNDED)
-                && (event.time() > time || (event.time() == time && refunded > total));
-        return new RefundNotes(later ? refunded : total, later ? event.time() : time, all, takenBack);
+        Stream<Total> reported = event.is(Envelope.REFUNDED)
+                ? Stream.of(new Total(sighting.state().refunded(), event.time()))
+                : Stream.empty();
+        return new RefundNotes(Stream.concat(totals.stream(), reported).distinct()
+                .sorted(Comparator.comparingLong(Total::time).thenComparingLong(Total::amount).reversed())
+                .limit(ChargeFile.MAX_ENTRIES).toList(), all, takenBack, turns);
     }
 
     RefundNotes takingBack(String refund) {
-        return new RefundNotes(total, time, failures,
-                Stream.concat(takenBack.stream(), Stream.of(refund)).distinct().limit(ChargeFile.MAX_ENTRIES).toList());
+        return new RefundNotes(totals, failures,
+                Stream.concat(takenBack.stream(), Stream.of(refund)).distinct().limit(ChargeFile.MAX_ENTRIES).toList(),
+                turns);
     }
 
-    /** Whether a refund can be part of the {@link #total}. */
-    boolean mayBeInTotal(Adjustment refund) {
-        return !hadFailed(refund.id(), time);
+    Stream<Total> totalsAfterAFailure() {
+        long first = failures.stream().mapToLong(Failure::time).min().orElse(Long.MAX_VALUE);
+        return totals.stream().filter(total -> total.time > first);
+    }
+
+    /** The refunds that had been made by the time of a total, and had not failed. */
+    Predicate<Adjustment> standingAt(Total total) {
+        Set<String> failed = failures.stream().filter(failure -> failure.time < total.time).map(Failure::refund)
+                .collect(Collectors.toSet());
+        return refund -> refund.origin().created() <= total.time && !failed.contains(refund.id());
     }
 
     private boolean hadFailed(String refund, long before) {

@@ -10,8 +10,10 @@ import tools.jackson.databind.JsonNode;
  * comes under several types of event.
  *
  * @param charge the charge's id, or empty if the object names none
+ * @param turn how the object stands, if it is a refund
  */
-record Sighting(String charge, @Nullable PaymentName name, ChargeState state, List<Adjustment> adjustments) {
+record Sighting(String charge, @Nullable PaymentName name, ChargeState state, List<Adjustment> adjustments,
+        RefundNotes.@Nullable Turn turn) {
     /** The objects that can move a payment's money. */
     enum Kind {
         DISPUTE("disputes"), REFUND("refunds"), CHARGE("charges"), INTENT("payment_intents");
@@ -36,8 +38,9 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
             case CHARGE -> ofCharge(object, event);
             case INTENT -> ofIntent(object, event);
             case REFUND -> ofAdjustment(object, Adjustment.ofRefund(object, event).stream()
-                    .flatMap(refund -> refund.underEachLabel(event)).toList(), event);
-            case DISPUTE -> ofAdjustment(object, Adjustment.ofDispute(object, event).stream().toList(), event);
+                    .flatMap(refund -> refund.underEachLabel(event)).toList(), RefundNotes.Turn.of(object, event),
+                    event);
+            case DISPUTE -> ofAdjustment(object, Adjustment.ofDispute(object, event).stream().toList(), null, event);
         };
     }
 
@@ -52,7 +55,8 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         // API versions before 2022-11-15 embed the latest refunds.
         return new Sighting(Envelope.idOf(charge), name == null ? PaymentName.in(charge.path("payment_intent")) : name,
                 ChargeState.ofCharge(charge, event), charge.at("/refunds/data").valueStream()
-                        .flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList());
+                        .flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList(),
+                null);
     }
 
     private static Sighting ofIntent(JsonNode intent, Envelope event) {
@@ -62,15 +66,16 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         if (charge.isEmpty()) charge = Envelope.idOf(intent.at("/charges/data/0"));
         // An intent can end with no charge at all. That is an attempt of its own, and must not end another.
         if (charge.isEmpty() && state.failed()) charge = Envelope.idOf(intent);
-        return new Sighting(charge, PaymentName.in(intent), state, List.of());
+        return new Sighting(charge, PaymentName.in(intent), state, List.of(), null);
     }
 
-    private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, Envelope event) {
+    private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, RefundNotes.@Nullable Turn turn,
+            Envelope event) {
         JsonNode reference = object.path("charge");
         Sighting charge = reference.isObject()
                 ? ofCharge(reference, event.fetched())
-                : new Sighting(Envelope.idOf(reference), null, ChargeState.UNKNOWN, List.of());
+                : new Sighting(Envelope.idOf(reference), null, ChargeState.UNKNOWN, List.of(), null);
         return new Sighting(charge.charge, charge.name == null ? PaymentName.in(object) : charge.name, charge.state,
-                adjustments);
+                adjustments, turn);
     }
 }

@@ -74,13 +74,6 @@ final class StripeEvents {
     private CompletableFuture<Result> apply(Sighting.Kind kind, JsonNode object, Envelope event,
             BackgroundGateway ledger) {
         Sighting sighting = Sighting.of(kind, object, event);
-        if (kind == Sighting.Kind.REFUND && object.path("status").stringValue("").equals("requires_action")
-                && (object.hasNonNull("failure_balance_transaction")
-                        || event.before().path("status").stringValue("").equals("succeeded"))) {
-            // A refund that has failed cannot succeed again in the ledger, and this one still may.
-            return unfollowed(event, "the refund " + Envelope.idOf(object) + " has come back, and needs action",
-                    ledger);
-        }
         if (sighting.isEmpty()) return completedFuture(Result.IGNORED);
         if (event.context().isEmpty()) return follow(sighting, event, ledger);
         boolean byCharge = kind != Sighting.Kind.INTENT && !sighting.charge().isEmpty();

@@ -184,7 +184,7 @@ public class MemoryLedger {
     }
 
     /** Sets the version that its gateways have heard of. */
-    void announce(int version) {
+    public void announce(int version) {
         clusterVersion = version;
     }
 

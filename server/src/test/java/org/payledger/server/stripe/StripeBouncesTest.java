@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
+import com.stripe.model.Refund;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.model.Register;
+import org.payledger.ledger.shard.RuleVersion;
+import tools.jackson.databind.JsonNode;
 
 /** A refund or its charge fails, and is tried again. */
 class StripeBouncesTest extends StripeScript {
@@ -27,11 +31,8 @@ class StripeBouncesTest extends StripeScript {
     void itStaysFailedAndHidesNoRefundOfTheCard(String recordedUnder) throws IOException {
         restart(false, false);
         Sale sale = sale().submitDebit();
-        boolean labelled = recordedUnder.equals("label");
-        var refund = sale.refund(3_000, "pending", labelled ? Map.of("payledger_refund", "own") : Map.of());
-        String name = recordedUnder.equals("no id") ? "" : ",'refund':'" + (labelled ? "own" : refund.getId()) + "'";
-        assertThat(rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':3000" + name + "}").status())
-                .isEqualTo(201);
+        var refund = sale.refund(3_000, "pending", labelFor(recordedUnder));
+        record(recordedUnder, refund);
         sale.bounce().finish(refund, false);
         sale.pay();
         rig.push();
@@ -63,6 +64,49 @@ class StripeBouncesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"label", "stripe's id", "no id"})
+    void thatExcessIsAllThatTheBooksLackThoughTheRefundWasRecorded(String recordedUnder) {
+        Sale sale = sale().submitDebit().succeed();
+        var refund = sale.refund(3_000, "succeeded", labelFor(recordedUnder));
+        record(recordedUnder, refund);
+        sale.bounce();
+        rig.push();
+        expect("failed 0", "excess");
+        List<JsonNode> listed = rig.exceptions();
+        assertThat(listed.getFirst().required("detail").asString()).contains("paid out 3000 USD");
+
+        sale.pay();
+        rig.push();
+        expect("succeeded 10000", "excess");
+        assertThat(rig.exceptions()).isEqualTo(listed);
+        assertThat(rig.node.get("/v1/payments/" + id).json().required("refunds")).singleElement()
+                .extracting(line -> line.required("status").asString()).isEqualTo("succeeded");
+
+        sale.finish(refund, false);
+        rig.push();
+        expect("succeeded 10000");
+    }
+
+    @Test
+    void underVersion4ItNamesTheRecordedRefundThatCountsAgain() throws IOException {
+        restart(true, false, RuleVersion.V0_4);
+        rig.ledger.announce(RuleVersion.V0_4.number());
+        Sale sale = sale().submitDebit().succeed();
+        record("label", sale.refund(3_000, "succeeded", labelFor("label")));
+        sale.bounce().pay();
+        List<Event> events = rig.account.take();
+        rig.send(events);
+        expect("succeeded 7000", "excess");
+        assertThat(rig.exceptions()).singleElement().asString().contains("the recorded refund own");
+
+        rig.ledger.follow(RuleVersion.LATEST);
+        rig.ledger.announce(RuleVersion.LATEST.number());
+        rig.send(events);
+        expect("succeeded 10000", "excess");
+        assertThat(rig.exceptions()).singleElement().asString().doesNotContain("recorded");
+    }
+
     @Test
     void soIsADispute() {
         Sale sale = sale().submitDebit().succeed();
@@ -80,11 +124,7 @@ class StripeBouncesTest extends StripeScript {
     void aRequestThatOnlyReleasedAnAuthorisationTakesNothingOfTheNextCharge(String recordedUnder) {
         Sale sale = sale().authorize();
         rig.push();
-        boolean labelled = recordedUnder.equals("label");
-        var release = sale.release(labelled ? Map.of("payledger_refund", "own") : Map.of());
-        String name = recordedUnder.equals("no id") ? "" : ",'refund':'" + (labelled ? "own" : release.getId()) + "'";
-        assertThat(rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':10000" + name + "}").status())
-                .isEqualTo(201);
+        record(recordedUnder, sale.release(labelFor(recordedUnder)));
         rig.push();
         expect("failed 0");
         sale().pay();
@@ -103,17 +143,20 @@ class StripeBouncesTest extends StripeScript {
         expect("succeeded 0", "contradiction");
     }
 
-    @Test
-    @ExpectedToFail(value = "an event of another charge settles it", withExceptions = AssertionError.class)
-    void thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome() {
+    @ParameterizedTest
+    @ValueSource(strings = {"label", "no id"})
+    void thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome(String recordedUnder) {
         sale().authorize().release(Map.of());
         List<Event> late = rig.account.take();
         Sale next = sale().pay();
         rig.push();
-        rig.node.keyed("/v1/refunds", "r", "{'payment':'" + id + "','amount':10000}");
+        record(recordedUnder, next.refund(10_000, "succeeded", labelFor(recordedUnder)));
+        List<Event> own = rig.account.take();
         rig.send(late);
-        next.refund(10_000);
-        rig.push();
+        expect("succeeded 0", "contradiction");
+        rig.send(own);
+        expect("succeeded 0");
+        rig.send(late);
         expect("succeeded 0");
     }
 
@@ -152,6 +195,76 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
+    void norDoesAThirdRefundWhoseEventsComeHideIt() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000), false);
+        rig.push();
+        sale.refund(3_000);
+        pushOnly("charge.refunded");
+        sale.refund(1_000);
+        rig.push();
+        expect("succeeded 9000", "unmatched");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 2", "false, 0"})
+    void aTotalThatStillHoldsAFailedRefundIsNoException(boolean withApi, int secondsLate) throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000), false);
+        sale.charge.setAmountRefunded(3_000L);
+        sale.refund(2_000);
+        List<Event> events = rig.account.take();
+        events.getLast().setCreated(rig.account.second + secondsLate);
+        rig.send(events);
+        expect("succeeded 8000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aRefundThatHasComeBackIsListedUntilItEnds(boolean succeeds, boolean reversed) {
+        Sale sale = sale().pay();
+        var refund = sale.refund(3_000);
+        rig.push();
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        if (!reversed) {
+            rig.push();
+            expect("succeeded 7000", "unfollowed");
+        }
+        sale.finish(refund, succeeds);
+        rig.send(rig.account.take().reversed());
+        expect(succeeds ? "succeeded 7000" : "succeeded 10000");
+    }
+
+    @Test
+    void anExcessIsWithdrawnThoughTheEarlierReleaseHasRewrittenItsFile() {
+        Sale sale = sale().submitDebit().succeed();
+        var refund = sale.refund(3_000);
+        sale.bounce();
+        rig.push();
+        expect("failed 0", "excess");
+
+        // That release keeps its own fields and every entry, and forgets each exception that it would not list itself.
+        String name = "stripe/charge//" + sale.charge.getId();
+        int shard = Math.floorMod(name.hashCode(), 2);
+        Register saved = rig.background.call(gateway -> gateway.register(shard, name)).join();
+        Codec<ChargeFile.Stored> codec = Codec.of(ChargeFile.Stored.class);
+        ChargeFile.Stored file = codec.decode(saved.value());
+        byte[] rewritten = codec.encode(new ChargeFile.Stored(file.format(), file.name(), file.payment(),
+                file.vouched(), file.fetched(), file.state(), file.entries(), List.of()));
+        assertThat(
+                rig.background.call(gateway -> gateway.compareAndSet(shard, name, saved.version(), rewritten)).join())
+                .isPresent();
+
+        sale.finish(refund, false);
+        rig.push();
+        expect("failed 0");
+    }
+
+    @Test
     void aRefundThatWasTakenBackAsAReleaseIsListedOnceTheReleaseComes() throws IOException {
         restart(false, false);
         Sale sale = sale().authorize().captureWithOldSdk(7_000);
@@ -165,5 +278,17 @@ class StripeBouncesTest extends StripeScript {
         rig.push();
         rig.send(late.getOrDefault(true, List.of()));
         expect("succeeded 7000", "contradiction");
+    }
+
+    private static Map<String, String> labelFor(String recordedUnder) {
+        return recordedUnder.equals("label") ? Map.of("payledger_refund", "own") : Map.of();
+    }
+
+    private void record(String under, Refund refund) {
+        String name = under.equals("no id")
+                ? ""
+                : ",'refund':'" + (under.equals("label") ? "own" : refund.getId()) + "'";
+        assertThat(rig.node.keyed("/v1/refunds", "r",
+                "{'payment':'" + id + "','amount':" + refund.getAmount() + name + "}").status()).isEqualTo(201);
     }
 }

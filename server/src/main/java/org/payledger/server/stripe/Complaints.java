@@ -1,0 +1,92 @@
+package org.payledger.server.stripe;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+
+/**
+ * What a charge's file shows and the ledger does not follow. Each text is an exception for as long as it is among these.
+ *
+ * @param requests reads the payment's recorded refunds that count by the caller's word alone
+ * @param requestsOutliveCharges whether such a refund counts again under the next charge, as before cluster version 5
+ */
+record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean requestsOutliveCharges) {
+    private static final String UNNAMED = "the charge has neither " + PaymentName.ID + " nor " + PaymentName.KEY
+            + " in its metadata";
+    private static final String UNEXPLAINED = "the charge had refunds of ";
+    private static final String TAKEN_BACK = "the ledger took for a release ";
+    private static final String PAID_OUT = "the charge has failed, but Stripe has paid out ";
+    private static final String RECORDED = "the recorded refund ";
+    private static final String RETURNED = "the refund ";
+
+    static Anomaly.Kind kindOf(String complaint) {
+        if (complaint.startsWith(PAID_OUT)) return Anomaly.Kind.EXCESS;
+        if (complaint.startsWith(RETURNED)) return Anomaly.Kind.UNFOLLOWED;
+        return DisputeReports.isContradiction(complaint) || complaint.startsWith(TAKEN_BACK)
+                || complaint.startsWith(RECORDED) ? Anomaly.Kind.CONTRADICTION : Anomaly.Kind.UNMATCHED;
+    }
+
+    /** Release 0.4.0 takes any other for settled. */
+    static boolean isKnownToEarlierRelease(String complaint) {
+        return kindOf(complaint) == Anomaly.Kind.UNMATCHED && !complaint.startsWith(UNEXPLAINED);
+    }
+
+    /** It belongs in the file of the charge that collected the payment, whose refund will settle it. */
+    static String doubt(Fact request, Adjustment release) {
+        return doubtOf(request) + release.id() + " of an earlier charge";
+    }
+
+    private static String doubtOf(Fact request) {
+        return RECORDED + request.id() + " still counts, but may be only the release ";
+    }
+
+    /** Call it once the ledger has the file's notices. */
+    List<String> of(ChargeFile file) {
+        boolean described = !file.state.currency().isEmpty();
+        List<String> complaints = new ArrayList<>(file.notes.returned().stream()
+                .map(refund -> RETURNED + refund + " has come back, and needs action").toList());
+        if (file.name == null && described && ignoreUnnamed) return List.of();
+        if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
+        if (file.name != null && file.lacksRefundsInAll()) {
+            complaints.add("the charge has refunds of " + file.state.refunded() + " " + file.state.currency()
+                    + " in all, and the events of some have not come");
+        } else if (file.name != null) {
+            file.unexplainedTotal().ifPresent(total -> complaints.add(UNEXPLAINED + total.amount() + " "
+                    + file.state.currency() + " at " + Instant.EPOCH.plus(total.time(), ChronoUnit.MICROS)
+                    + ", without those that had failed, and the events of some have not come"));
+        }
+        file.waiting().forEach(one -> complaints.add(one.describe() + " is not applied, since its charge's payment, "
+                + "capture or currency is unknown or does not fit"));
+        if (file.name != null) complaints.addAll(unfollowedMoney(file));
+        return Stream.concat(complaints.stream(), file.listed.stream().filter(this::isStandingDoubt)).distinct()
+                .toList();
+    }
+
+    private boolean isStandingDoubt(String complaint) {
+        return complaint.startsWith(RECORDED)
+                && requests.get().stream().anyMatch(request -> complaint.startsWith(doubtOf(request)));
+    }
+
+    /** What Stripe has moved, and the ledger's rules cannot follow. */
+    private List<String> unfollowedMoney(ChargeFile file) {
+        List<String> complaints = new ArrayList<>(DisputeReports.contradictions(file.all()));
+        Adjustments adjustments = file.adjustments();
+        adjustments.wronglyTakenBack(file.notes.takenBack()).forEach(one -> complaints
+                .add(TAKEN_BACK + one.describe() + ", which is a refund after all and no longer counts"));
+        long paidOut = adjustments.paidOutOfFailedCharge();
+        if (paidOut > 0) {
+            List<Fact> counting = requestsOutliveCharges ? requests.get() : List.of();
+            complaints.add(PAID_OUT + paidOut + " " + file.state.currency() + " for its refunds and disputes"
+                    + (counting.isEmpty()
+                            ? ""
+                            : "; that may include " + RECORDED + counting.getFirst().id()
+                                    + ", which the ledger takes from the next charge that collects the payment"));
+        }
+        return complaints;
+    }
+}
