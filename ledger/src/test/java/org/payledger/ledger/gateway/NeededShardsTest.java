@@ -20,6 +20,8 @@ final class NeededShardsTest extends LedgerScript {
     private final String ann = customer(0, 1000);
     private final String shop = merchant(2);
     private final Order order = payment(ann, shop, 100, 10);
+    private final int homeOfFees = world.map().shardOf(SlotMap.slotOf("fees:USD"));
+    private final int besideFees = (homeOfFees + 1) % 4;
 
     @Test
     void aFirstPaymentNeedsItsKeysAndBothAccountsHomes() {
@@ -30,11 +32,17 @@ final class NeededShardsTest extends LedgerScript {
     @Test
     @ExpectedToFail(withExceptions = Unavailable.class)
     void aFirstPaymentNeedsNoHomeOfTheFeeAccount() {
-        int own = (world.map().shardOf(SlotMap.slotOf("fees:USD")) + 1) % 4;
-        String payer = create(on(own, "payer"), AccountKind.CUSTOMER, USD, 100, 0);
-        String payee = create(on(own, "payee"), AccountKind.MERCHANT, USD, 0, 0);
-        leaveOnly(own);
-        value(submit(keyOn(own), payment(payer, payee, 100, 10)));
+        Order local = paymentBesideFees();
+        leaveOnly(besideFees);
+        value(submit(keyOn(besideFees), local));
+    }
+
+    /** Whatever lets the test above pass makes this one fail. */
+    @Test
+    void theFeeAccountNeedsNoShardThatNeverPostedToIt() {
+        value(submit(keyOn(besideFees), paymentBesideFees()));
+        leaveOnly(homeOfFees, besideFees);
+        assertThat(balance("fees:USD")).isEqualTo(10);
     }
 
     @Test
@@ -90,6 +98,11 @@ final class NeededShardsTest extends LedgerScript {
     void aSnapshotNeedsAll() {
         leaveOnly(0, 1, 2);
         assertThatThrownBy(() -> world.await(gateway.snapshot())).isInstanceOf(Unavailable.class);
+    }
+
+    private Order paymentBesideFees() {
+        return payment(create(on(besideFees, "payer"), AccountKind.CUSTOMER, USD, 100, 0),
+                create(on(besideFees, "payee"), AccountKind.MERCHANT, USD, 0, 0), 100, 10);
     }
 
     private void leaveOnly(Integer... running) {
