@@ -45,8 +45,9 @@ final class Admission {
     /** Longer than a large cluster's round trip, so that the room can grow there. More would slow recovery. */
     private static final double HORIZON_NANOS = (double) MILLISECONDS.toNanos(300);
     /**
-     * A lane of writes may spend one part in this many of the time on refusals, and any other a quarter of that. So
-     * retries cannot keep a node below four fifths of its peak. They get no spare time, since the compiler and the store's workers need it to make the node fast again.
+     * A lane of writes may spend one part in this many of the time on refusals, so retries cannot keep a node below four
+     * fifths of its peak. Any other gets a quarter of that, unless it is {@link #late}. Refusals get no spare time, since
+     * the compiler and the store's workers need it to make the node fast again.
      */
     private static final int REFUSING_SHARE = 6;
     private static final long MOST_REFUSING_NANOS = MILLISECONDS.toNanos(10);
@@ -86,6 +87,8 @@ final class Admission {
     private long servingNanos;
     private long waryUntilNanos;
     private long refusingNanos;
+    /** Whether a request has had its whole wait, and there has been no time to refuse it. */
+    private boolean late;
     private long pacedBytesPerSecond;
     private long restedNanos;
 
@@ -101,7 +104,7 @@ final class Admission {
     void advance(long elapsedNanos) {
         nowNanos += elapsedNanos;
         if (nowNanos - servedNanos < STALL_NANOS) servingNanos += elapsedNanos;
-        long share = elapsedNanos / (lane.grows ? REFUSING_SHARE : 4 * REFUSING_SHARE);
+        long share = elapsedNanos / (lane.grows || late ? REFUSING_SHARE : 4 * REFUSING_SHARE);
         refusingNanos = Math.clamp(refusingNanos + share, -MOST_REFUSING_NANOS, MOST_REFUSING_NANOS);
         if (finishedLately >= 1) finishedLately *= Math.exp(-elapsedNanos / HORIZON_NANOS);
     }
@@ -187,7 +190,9 @@ final class Admission {
 
     /** Refuses those that have waited too long, as far as its share of the time allows. */
     void refuseSome() {
-        if (turns.isEmpty() || refusingNanos <= 0) return;
+        if (refusingNanos <= 0) return;
+        late = false;
+        if (turns.isEmpty()) return;
         for (Line line : List.copyOf(turns)) {
             while (refusingNanos > 0 && !line.tickets.isEmpty()
                     && waited(line) >= (floods(line) ? FLOOD_WAIT_NANOS : WAIT_NANOS)) {
@@ -200,6 +205,8 @@ final class Admission {
             if (line.tickets.isEmpty()) {
                 lines.remove(line.caller);
                 turns.remove(line);
+            } else {
+                late |= waited(line) >= WAIT_NANOS;
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,6 +27,7 @@ class AdmissionTest {
     private Admission admission = admission(Lane.WRITES);
     private int millis;
     private int refused;
+    private int longestWaitMillis;
 
     private static Admission admission(Lane lane) {
         return new Admission(lane, ROOM, 1000L * ROOM, () -> 0);
@@ -49,6 +51,7 @@ class AdmissionTest {
                 @Override
                 public void refuse() {
                     refused++;
+                    longestWaitMillis = Math.max(longestWaitMillis, millis - arrived);
                 }
             });
         }
@@ -104,6 +107,21 @@ class AdmissionTest {
         run(3000, 5, () -> offer("a", 10 * PEAK));
         run(3000, 5, () -> {});
         assertThat(admission.hasWaiters()).isFalse();
+    }
+
+    /** A connection has one request in line, so this is the longest line that connections can make. */
+    @ParameterizedTest
+    @EnumSource(names = {"WRITES", "READS", "LISTS"})
+    void answersEveryConnectionWithinThreeSecondsThoughEachAsksAgainAtOnce(Lane lane) {
+        admission = new Admission(lane, COST, COST, () -> refused * 25_000L);
+        offer("a", 16_384);
+        AtomicInteger replaced = new AtomicInteger();
+        run(30_000, 5, () -> {
+            int answered = finished.size() + refused;
+            offer("a", answered - replaced.getAndSet(answered));
+            if (millis == 10_000) longestWaitMillis = 0;
+        });
+        assertThat(longestWaitMillis).isBetween(2000, 3000);
     }
 
     @Test
