@@ -80,6 +80,7 @@ public final class Flood implements AutoCloseable {
 
     @Override
     public void close() {
+        clients.forEach(LoadClient::close);
         loops.shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
     }
 }
