@@ -1,5 +1,7 @@
 package org.payledger.ledger.gateway;
 
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -119,7 +121,7 @@ final class Errands {
                 case Reply.Lacking(int shard, List<Reply.Lacking.Shortage> lacks) -> Futures.all(lacks, lack -> {
                     Need need = lack.need();
                     HomeView home = need.home();
-                    return home != null ? gather(need, home) : ask(shard, need).thenApply(aids -> vouch(lack, aids));
+                    return home != null ? gather(need, home, lack.doubted()) : ask(shard, need).thenApply(aids -> vouch(lack, aids));
                 });
                 default -> completedFuture(List.of());
             };
@@ -157,11 +159,14 @@ final class Errands {
             });
         }
 
-        private CompletableFuture<List<Aid>> gather(Need need, HomeView home) {
+        private CompletableFuture<List<Aid>> gather(Need need, HomeView home, @Nullable Exact doubtedAtHome) {
             HomeView before = gatheredFor.put(home.id(), home);
             if (before != null) gatheredTwice.add(home.id());
-            return gathers.gather(need, home, before, since)
-                    .thenApply(aids -> Stream.concat(aids.stream(), leaveToBorrow(need).stream()).toList());
+            return gathers.gather(need, home, before, since).thenApply(gathered -> {
+                if (!need.forced() && gathered.wouldRefuseInDoubt(need.debit(), doubtedAtHome))
+                    throw new Unavailable(need.account() + " has enough only if a hold has expired, and the time is in doubt", false);
+                return Stream.concat(gathered.aids().stream(), leaveToBorrow(need).stream()).toList();
+            });
         }
 
         /**

@@ -32,9 +32,20 @@ final class Gathers {
     /** After this long, a first gather that has enough for one of its debits goes on without the parts that are silent. */
     private static final long PATIENCE_MILLIS = 250;
 
+    /** @param doubted what the parts' holds have set aside although the clocks say that they have expired */
+    record Gathered(List<Aid> aids, Exact doubted) {
+        /** Whether a bound would refuse a debit that those holds, and some more, would pay. */
+        boolean wouldRefuseInDoubt(long debit, @Nullable Exact more) {
+            Exact inDoubt = more == null ? doubted : doubted.add(more);
+            return aids.stream().filter(Aid.Bound.class::isInstance)
+                    .map(bound -> Exact.valueOf(debit).subtract(((Aid.Bound) bound).atMost()))
+                    .anyMatch(missing -> missing.signum() > 0 && missing.compareTo(inDoubt) <= 0);
+        }
+    }
+
     /** One gather, and what its debits need together. */
     private static final class Round {
-        final CompletableFuture<List<Aid>> aids = new CompletableFuture<>();
+        final CompletableFuture<Gathered> gathered = new CompletableFuture<>();
         HomeView home;
         /** The links as they were a gather ago. A grant in them that is still on its way counts as lost. */
         List<Link> overdue = List.of();
@@ -93,7 +104,7 @@ final class Gathers {
     }
 
     /** @param before the home as this request saw it at its last gather, if it has had one */
-    CompletableFuture<List<Aid>> gather(Need need, HomeView home, @Nullable HomeView before, long since) {
+    CompletableFuture<Gathered> gather(Need need, HomeView home, @Nullable HomeView before, long since) {
         Round round = waiting.computeIfAbsent(home.id(), _ -> new Round(home, need.missing()));
         round.home = home;
         round.missing = round.missing.add(need.missing());
@@ -110,7 +121,7 @@ final class Gathers {
         Series series = busy.putIfAbsent(home.id(), new Series());
         if (series == null) calls.soon(() -> startNext(home.id()));
         else if (round.urgent) series.rested.complete(true);
-        return round.aids;
+        return round.gathered;
     }
 
     private void startNext(String id) {
@@ -120,10 +131,10 @@ final class Gathers {
             return;
         }
         Series series = Objects.requireNonNull(busy.get(id));
-        Futures.attempt(() -> collect(round, series)).whenComplete((aids, failure) -> {
-            if (failure == null) round.aids.complete(aids);
+        Futures.attempt(() -> collect(round, series)).whenComplete((gathered, failure) -> {
+            if (failure == null) round.gathered.complete(gathered);
             else
-                round.aids.completeExceptionally(failure);
+                round.gathered.completeExceptionally(failure);
             long rest = series.restMillis(calls.clock());
             Round next = waiting.get(id);
             if (rest == 0 || (next != null && next.urgent)) {
@@ -137,22 +148,23 @@ final class Gathers {
         });
     }
 
-    private CompletableFuture<List<Aid>> collect(Round round, Series series) {
+    private CompletableFuture<Gathered> collect(Round round, Series series) {
         Yields yields = new Yields(round);
         if (!round.repeated) calls.after(PATIENCE_MILLIS, yields::losePatience);
         Futures.all(round.home.activeLinks(), yields::ask).whenComplete(yields::end);
         return yields.whole.thenCompose(parts -> {
             List<Aid> aids = new ArrayList<>(yields.aids);
-            if (parts.isEmpty()) return completedFuture(aids);
+            if (parts.isEmpty()) return completedFuture(new Gathered(aids, Exact.ZERO));
             SpanView first = SpanView.of(round.home, parts.get());
             series.saw(first, round.repeated);
             // What seemed enough before may have come from the very part that is asking.
             boolean enough = !round.repeated && yields.collected.compareTo(round.missing) >= 0;
             // A debit that takes turns needs the bound to get one.
-            if ((enough && round.rank == null) || !round.forDebit) return completedFuture(aids);
+            if ((enough && round.rank == null) || !round.forDebit) return completedFuture(new Gathered(aids, Exact.ZERO));
             return spans.read(round.home.id()).thenApply(second -> {
                 aids.add(new Aid.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
-                return aids;
+                return new Gathered(aids, parts.get().stream().map(Reply.Part::doubted).filter(Objects::nonNull)
+                        .reduce(Exact.ZERO, Exact::add));
             });
         });
     }

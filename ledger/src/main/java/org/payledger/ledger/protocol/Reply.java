@@ -109,10 +109,13 @@ public sealed interface Reply {
     /** The shard lacks rights. */
     @Tag(12)
     record Lacking(int shard, List<Shortage> shortages) implements Reply {
-        /** @param earned the part's {@link Sums#earned} when it counted what it needs */
-        public record Shortage(Need need, Exact earned) {
+        /**
+         * @param earned the part's {@link Sums#earned} when it counted what it needs
+         * @param doubted on a home, as for {@link Part}
+         */
+        public record Shortage(Need need, Exact earned, @Since(5) @Nullable Exact doubted) {
             public Shortage ranked(@Nullable Rank rank) {
-                return new Shortage(need.ranked(rank), earned);
+                return new Shortage(need.ranked(rank), earned, doubted);
             }
         }
     }
@@ -128,9 +131,21 @@ public sealed interface Reply {
     @Tag(14)
     record Kept() implements Reply {}
 
-    /** A part of an account. A part that has become the home shows counters of era -1. */
+    /**
+     * A part of an account. A part that has become the home shows counters of era -1.
+     *
+     * @param doubted in a gather, what is set aside by holds that the clocks say have expired, if anything
+     */
     @Tag(15)
-    record Part(int shard, Sums sums, Counters counters, long epoch, long lastTime) implements Reply {}
+    record Part(int shard, Sums sums, Counters counters, long epoch, long lastTime, @Since(5) @Nullable Exact doubted) implements Reply {
+        public Part(int shard, Sums sums, Counters counters, long epoch, long lastTime) {
+            this(shard, sums, counters, epoch, lastTime, null);
+        }
+
+        public Part doubting(@Nullable Exact amount) {
+            return new Part(shard, sums, counters, epoch, lastTime, amount);
+        }
+    }
 
     /** The accounts, and the slot and id to go on from. */
     @Tag(16)

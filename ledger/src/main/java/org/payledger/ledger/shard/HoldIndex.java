@@ -47,7 +47,7 @@ final class HoldIndex {
     int catchUp(Rows<Rows.Present> deadlines, Journal journal, int limit) {
         if (progress.next == null) return 0;
         Rows.Page<Rows.Present> page = deadlines.page(progress.next,
-                key -> !RowKeys.startsWith(key, RowKeys.HOLDS_BY_ACCOUNT), Math.min(limit, 2 * ROWS_PER_PAGE));
+                key -> key[0] < RowKeys.HOLDS_BY_ACCOUNT[0], Math.min(limit, 2 * ROWS_PER_PAGE));
         for (Rows.Row<Rows.Present> row : page.rows()) {
             Recorded hold = journal.read(RowKeys.positionOf(row.key()));
             if (journal.track(hold).sequel() == null) add(hold);

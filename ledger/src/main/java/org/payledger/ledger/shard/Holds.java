@@ -23,6 +23,8 @@ import org.payledger.ledger.store.Table;
 final class Holds {
     private static final int EXPIRIES_PER_ENTRY = 5000;
 
+    final DoubtedHolds doubted;
+
     private final Rows<Rows.Present> deadlines;
     private final Header header;
     private final AccountBook book;
@@ -42,6 +44,7 @@ final class Holds {
         this.journal = journal;
         this.leaps = leaps;
         index = new HoldIndex(store, header, leaps);
+        doubted = new DoubtedHolds(store, header, leaps);
     }
 
     void recall() {
@@ -72,6 +75,7 @@ final class Holds {
         Recorded hold = journal.last();
         deadlines.put(deadline(hold), new Rows.Present());
         if (header.follows(RuleVersion.V0_4)) index.add(hold);
+        doubted.watch(hold);
         leaps.slowing.placed(hold);
         return hold;
     }
@@ -107,6 +111,7 @@ final class Holds {
         journal.setSequel(hold, how);
         deadlines.delete(deadline(hold));
         if (header.follows(RuleVersion.V0_4)) index.remove(hold);
+        doubted.forget(hold);
         leaps.slowing.ended(hold);
     }
 
@@ -124,7 +129,11 @@ final class Holds {
 
     Reply expire(String id) {
         Account account = book.find(id);
-        return account == null || releaseExpired(account) ? Reply.OK : Reply.LATER;
+        if (account == null) return Reply.OK;
+        boolean done = releaseExpired(account);
+        // This is rehearsed in place of a debit that lacks funds, so it reads what that would.
+        doubted.amount(account);
+        return done ? Reply.OK : Reply.LATER;
     }
 
     /** What an account's holds have set aside without those that have expired, or null if too many have to tell. */
@@ -170,6 +179,8 @@ final class Holds {
             if (left > 0) {
                 long at = header.clock + (header.follows(RuleVersion.V0_5) ? Ageing.slowed(left) : left);
                 deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());
+                // It may be from before version 5.
+                doubted.watch(hold);
             } else {
                 release(hold, true);
             }

@@ -91,10 +91,14 @@ final class Leaps {
 
     /** Whether the date has reached a deadline that was set in ledger time, which may have lagged even then. */
     boolean dateHasReached(long deadline, long setAt) {
+        return deadline + lagThatProvedReal(setAt) <= latestDate();
+    }
+
+    /** The latest that the date may be, by the clocks. */
+    long latestDate() {
         // A date that is only a little behind ledger time is skew between clocks, and not the end of a jump.
         long clocks = dateMicros + doubtedMicros;
-        long date = header.clock - clocks <= TOLERANCE_MICROS ? Math.max(header.clock, clocks) : clocks;
-        return deadline + lagThatProvedReal(setAt) <= date;
+        return header.clock - clocks <= TOLERANCE_MICROS ? Math.max(header.clock, clocks) : clocks;
     }
 
     /** The lag at a time, less what has since gone because the clocks came back, and not because ledger time caught up. */

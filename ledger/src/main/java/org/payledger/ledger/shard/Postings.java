@@ -115,8 +115,10 @@ final class Postings {
                 if (repays) indebting = with(indebting, leg);
                 continue;
             }
-            boolean certain = (account.isHome() && account.atHome().activeLinks() == 0)
-                    || isShort(aids, account.id(), debit, isForced);
+            // The gateway gives no bound to a debit that holds in doubt would pay.
+            boolean certain = isShort(aids, account.id(), debit, isForced)
+                    || (account.isHome() && account.atHome().activeLinks() == 0
+                            && (isForced || holds.doubted.amount(account).compareTo(account.missing(debit, repays)) < 0));
             if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id());
             if (certain && account.isHome()) {
                 indebting = with(indebting, leg);
@@ -180,7 +182,14 @@ final class Postings {
         HomeView home = account.isHome() ? book.view(account, account.balance()) : null;
         return new Reply.Lacking.Shortage(
                 new Need(account.id(), debit, missing, forced, account.counters(), home, null),
-                account.sums().earned());
+                account.sums().earned(), home == null || forced || debit == 0 ? null : doubted(account));
+    }
+
+    /** See {@link Reply.Part#doubted}. */
+    @Nullable
+    Exact doubted(Account part) {
+        Exact amount = holds.doubted.amount(part);
+        return amount.signum() == 0 ? null : amount;
     }
 
     /** On a home: borrows from {@code owed:} until its rights reach an amount. */

@@ -25,6 +25,7 @@ public final class RowKeys {
     static final byte[] HOLDS_INDEXED = {'H'};
     /** Among the deadlines, this sorts after every time. */
     static final byte[] HOLDS_BY_ACCOUNT = {'h'};
+    static final byte[] HOLDS_BY_DATE = {'i'};
     static final byte[] FENCES = {'F'};
     static final byte[] ARRIVED = {'a'};
     static final byte[] MOVES = {'M'};

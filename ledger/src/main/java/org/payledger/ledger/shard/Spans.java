@@ -88,7 +88,7 @@ final class Spans {
             Exact spare = postings.turns.spare(part, gather.rank());
             part.setCounters(part.counters().give(spare.min(gather.wanted()).max(Exact.ZERO)));
         }
-        return part(gather.account());
+        return part(gather.account()).doubting(part == null ? null : postings.doubted(part));
     }
 
     Reply ask(Command.Ask ask) {

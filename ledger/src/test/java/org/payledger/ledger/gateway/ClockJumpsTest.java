@@ -1,5 +1,7 @@
 package org.payledger.ledger.gateway;
 
+import org.payledger.ledger.model.AccountKind;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -185,6 +187,31 @@ final class ClockJumpsTest extends LedgerScript {
         assertThat(reason(submit(key, capture))).isEqualTo(Refusal.Reason.HOLD_ENDED);
     }
 
+    /** The hold is on the home or on another part, and so is the debit. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1", "1, 3"})
+    void afterDowntimeNoDebitIsRefusedThatTheExpiredHoldWouldPay(int holdShard, int debitShard) {
+        value(submit(on(holdShard, "hold"), new Order.Hold(ann, merchant(holdShard), 100, USD, 600, Metadata.NONE)));
+        hold(30 * 86_400);
+        stopFor(DAY);
+        String payee = create(on(debitShard, "payee"), AccountKind.CUSTOMER, USD, 0, 0);
+        Order debit = transfer(ann, payee, 900);
+        assertThatThrownBy(() -> submit(keyOn(debitShard), debit)).hasMessageContaining("the time is in doubt");
+        assertThat(reason(submit(transfer(ann, payee, 901)))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        sweepAfter(600_000_000);
+        applied(debit);
+    }
+
+    @Test
+    void onceTheClocksAreBackAHoldRefusesDebitsAgain() {
+        hold(600);
+        restartWithDates(DAY);
+        Order all = payment(ann, shop, 1000, 0);
+        assertThatThrownBy(() -> submit(key, all)).hasMessageContaining("the time is in doubt");
+        restartWithDates(0);
+        assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+    }
+
     @Test
     void aClockThatIsSlightlyBehindDatesNoCaptureAfterItsHoldsExpiry() {
         Order capture = new Order.Capture(hold(600).id(), 100, 0, Metadata.NONE);
@@ -282,7 +309,9 @@ final class ClockJumpsTest extends LedgerScript {
         setDates(0);
         sweepAfter(end - world.date(0) - 10_000_000);
         Order all = payment(ann, shop, 1000, 0);
-        assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        if (placedMeanwhile) assertThatThrownBy(() -> submit(key, all)).hasMessageContaining("the time is in doubt");
+        else assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        assertThat(held()).isEqualTo(100);
         world.pass(end - world.date(0) + 500_000);
         applied(all);
     }

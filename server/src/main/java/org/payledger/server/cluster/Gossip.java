@@ -116,7 +116,7 @@ public final class Gossip {
 
     /** How far those nodes' clocks are beyond a reading of {@link #clockMicros}, by jumps that are still in doubt. */
     public long doubtedMicros(long clockMicros) {
-        return clock.doubtedMicros(witnesses, clockMicros);
+        return clock.jumpedBeyond(witnesses, clockMicros);
     }
 
     /** The clocks that are known, if a cluster of several nodes has too few to outvote a wrong one; otherwise none. */

@@ -91,11 +91,21 @@ public final class MedianClock {
     }
 
     /**
-     * How far the clocks of most of some nodes are beyond a date that {@link #microsFor} has just given, by jumps that are
-     * still in doubt. Machines that were suspended together all jump, so what a peer was asked before this node's last jump
-     * counts for nothing.
+     * How far the truth may be beyond a date that {@link #microsFor} has just given. Of an even number of known clocks, the
+     * later half may be the right one.
      */
     public long doubtedMicros(List<Integer> nodes, long dateMicros) {
+        long[] times = known(nodes, ownMicros());
+        long tied = times.length > 0 && times.length % 2 == 0 ? times[times.length / 2] - dateMicros : 0;
+        long beyond = Math.max(tied, jumpedBeyond(nodes, dateMicros));
+        return beyond > LEAST_DOUBTED_MICROS ? beyond : 0;
+    }
+
+    /**
+     * How far most clocks are beyond a date, by jumps that are still in doubt. Machines that were suspended together all
+     * jump, so what a peer was asked before this node's last jump counts for nothing.
+     */
+    long jumpedBeyond(List<Integer> nodes, long dateMicros) {
         long ownAhead = aheadMicros;
         if (ownAhead == 0 && !hasAnyJumped(nodes)) return 0;
         long now = nanos.getAsLong();
@@ -105,8 +115,7 @@ public final class MedianClock {
                 nodes.stream().map(readings::get).filter(peer -> peer != null && now - peer.askedNanos() < life)
                         .mapToLong(peer -> peer.micros + peer.aheadMicros + (now - peer.heardNanos) / 1000))
                 .sorted().toArray();
-        long beyond = (times.length > nodes.size() / 2 ? times[(times.length - 1) / 2] : own) - dateMicros;
-        return beyond > LEAST_DOUBTED_MICROS ? beyond : 0;
+        return (times.length > nodes.size() / 2 ? times[(times.length - 1) / 2] : own) - dateMicros;
     }
 
     private boolean hasAnyJumped(List<Integer> nodes) {

@@ -77,15 +77,38 @@ final class LedgerTimeTest {
     void soDoesOneThatIsElectedWhileThatReplicaIsCutOff() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
-        List<Integer> stopped = List.of(0, 1);
-        stopped.forEach(id -> cluster.machine(id).kill());
-        stopped.forEach(id -> simulation.network().cut(id, 2));
-        cluster.scheduler.runFor(Duration.ofSeconds(4));
-        stopped.forEach(cluster::start);
-        cluster.demand("a leader", () -> stopped.stream().anyMatch(cluster.leadersOf(0)::contains));
-        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
         assertHoldEndsAt(cluster, expiry);
+    }
+
+    @Test
+    void whileThatReplicaStaysAwayNoDebitIsRefusedForAHoldThatMayHaveExpired() {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(500));
+        var debit = new Order.Transfer("ann", "shop", 10, "USD", Metadata.NONE);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("debit", debit)))
+                .hasMessageContaining("the time is in doubt");
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertApplied(cluster, "debit", debit);
+    }
+
+    /** Ledger time goes by the earlier of two clocks, so it shows nothing of the stop. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void oneClockThatIsBehindHidesNoFullStopFromACapture(int behind) {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
+        cluster.machine(2).kill();
+        cluster.machine(behind).shiftClock(Duration.ofHours(-1));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
+                .hasMessage("the clocks have jumped past the hold's expiry time");
     }
 
     /** The read waits through the outage, and so is there before the janitor's first entry. */
@@ -152,6 +175,16 @@ final class LedgerTimeTest {
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
         return cluster;
+    }
+
+    private void restartTwoWhileTheThirdIsCutOff(Cluster cluster) {
+        List<Integer> stopped = List.of(0, 1);
+        stopped.forEach(id -> cluster.machine(id).kill());
+        stopped.forEach(id -> simulation.network().cut(id, 2));
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
+        stopped.forEach(cluster::start);
+        cluster.demand("a leader", () -> stopped.stream().anyMatch(cluster.leadersOf(0)::contains));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
     }
 
     private static List<Integer> followersOf(Cluster cluster) {
