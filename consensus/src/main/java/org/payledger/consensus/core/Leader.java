@@ -214,6 +214,7 @@ public final class Leader implements Role {
         if (!isVoter(raft.self) && log.commit() >= firstIndex) handOver();
         thrift.review(mayChangeMembers());
         paceLaggards();
+        noteHoldings();
         if (!isQuorum(true, follower -> follower.wasHeardWithin(raft.timing.solitude()))) raft.follow(Raft.NOBODY);
     }
 
@@ -255,6 +256,14 @@ public final class Leader implements Role {
         if (prompt) confirmRound();
         thrift.waiting(rounds.isInFlight() || log.commit() < log.last().index());
         tellHeir();
+    }
+
+    private void noteHoldings() {
+        raft.holdings.note(raft.self, Math.min(log.synced(), log.commit()));
+        for (Progress follower : followers.values()) {
+            raft.holdings.note(follower.node, Math.min(follower.match, log.commit()));
+            follower.lacksHoldings = true;
+        }
     }
 
     private void paceLaggards() {

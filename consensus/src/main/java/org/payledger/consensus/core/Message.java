@@ -1,5 +1,7 @@
 package org.payledger.consensus.core;
 
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 import java.util.List;
 import org.payledger.ledger.codec.Tag;
 
@@ -11,6 +13,14 @@ public sealed interface Message {
     /** The sender's term. */
     long term();
 
+    /** What the sender knows of the members' {@link Holdings}, if it says. */
+    default @Nullable List<Held> holdings() {
+        return null;
+    }
+
+    /** A member has synced the log up to an index that is committed. */
+    record Held(int node, long index) {}
+
     /**
      * Entries from a leader. With none it is a heartbeat.
      *
@@ -19,7 +29,11 @@ public sealed interface Message {
      */
     @Tag(1)
     record Append(long term, long round, boolean prompt, long commit, Position previous,
-            List<Entry> entries) implements Message {}
+            List<Entry> entries, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {
+        public Append(long term, long round, boolean prompt, long commit, Position previous, List<Entry> entries) {
+            this(term, round, prompt, commit, previous, entries, null);
+        }
+    }
 
     /** Says that a follower has synced the leader's log up to an index. */
     @Tag(2)
@@ -40,10 +54,10 @@ public sealed interface Message {
      * @param binding false for a pre-vote, which asks about the next term and changes nothing
      */
     @Tag(5)
-    record VoteRequest(long term, long ballot, boolean binding, Position last) implements Message {}
+    record VoteRequest(long term, long ballot, boolean binding, Position last, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
 
     @Tag(6)
-    record Vote(long term, long ballot, Voice voice, boolean granted) implements Message {}
+    record Vote(long term, long ballot, Voice voice, boolean granted, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
 
     /** Tells a follower that is caught up to stand at once. */
     @Tag(7)

@@ -28,6 +28,8 @@ final class Progress {
     boolean spare;
     /** Whether something waits for it to apply what is committed. */
     boolean hastened;
+    /** Whether the next append tells it the members' {@link Holdings}. */
+    boolean lacksHoldings;
     /** The nonce that has been logged for it. */
     @Nullable
     Long welcomed;
@@ -132,7 +134,7 @@ final class Progress {
             if (farBehind && allowance <= 0) break;
             List<Entry> entries = take();
             if (entries.isEmpty()) break;
-            send(inRound, new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries));
+            send(inRound, append(inRound, prompt, entries));
             if (farBehind) allowance -= log.bytesBetween(next - 1, next - 1 + entries.size());
             next += entries.size();
             sent = true;
@@ -143,7 +145,7 @@ final class Progress {
     /** A heartbeat names the last entry that was sent, so a follower that missed any rejects it. */
     void sendHeartbeat(long inRound, boolean prompt) {
         if (!needsCheckpoint()) {
-            send(inRound, new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), List.of()));
+            send(inRound, append(inRound, prompt, List.of()));
             return;
         }
         // A copy that has begun may go on for as long as the log reaches back to it.
@@ -161,8 +163,14 @@ final class Progress {
 
     /** It repeats the last round and asks for no answer, so it takes the place of no heartbeat. */
     void sendCommit() {
-        raft.send(node, new Message.Append(raft.term(), sentRound, false, log.commit(), log.at(next - 1), List.of()));
+        raft.send(node, append(sentRound, false, List.of()));
         sentCommit = log.commit();
+    }
+
+    private Message.Append append(long inRound, boolean prompt, List<Entry> entries) {
+        List<Message.Held> holdings = lacksHoldings ? raft.holdings.of(log.members()) : null;
+        lacksHoldings = false;
+        return new Message.Append(raft.term(), inRound, prompt, log.commit(), log.at(next - 1), entries, holdings);
     }
 
     private boolean hasRoom() {

@@ -32,6 +32,7 @@ public final class Raft {
     final Timing timing;
     final Settings settings;
     final RaftLog log;
+    final Holdings holdings = new Holdings();
     long now;
     /** Binding elections that this replica has stood in since it last knew a leader. */
     int candidacies;
@@ -146,8 +147,10 @@ public final class Raft {
      */
     public void step(int from, Message message) {
         heardAt.put(from, now);
+        holdings.learn(message.holdings());
+        if (message.holdings() != null && trust() == Trust.SURE && holdings.of(self) > log.last().index()) doubt();
         if (message instanceof Message.VoteRequest request && !request.binding()) {
-            send(from, new Message.Vote(term, request.ballot(), voice(), Elections.grantsPreVote(this, from, request)));
+            send(from, answer(request, Elections.grantsPreVote(this, from, request)));
             return;
         }
         if (message.term() > term) {
@@ -316,6 +319,10 @@ public final class Raft {
             ballot = request.ballot();
             follow(NOBODY);
         }
-        awaitingSync.add(new Ready.Send(candidate, new Message.Vote(term, request.ballot(), voice(), granted)));
+        awaitingSync.add(new Ready.Send(candidate, answer(request, granted)));
+    }
+
+    private Message.Vote answer(Message.VoteRequest request, boolean granted) {
+        return new Message.Vote(term, request.ballot(), voice(), granted, holdings.of(log.members()));
     }
 }

@@ -122,7 +122,7 @@ final class Repair {
         if (own.overrules(theirs)) return;
         Plan afresh = theirs.overrules(own) ? new Plan.SetAside(theirs, false) : new Plan.Renew(theirs);
         if (message instanceof Message.VoteRequest request && !request.binding()) {
-            site.send(from, theirs, new Message.Vote(0, request.ballot(), new Voice(Trust.DAMAGED, 0), true));
+            site.send(from, theirs, new Message.Vote(0, request.ballot(), new Voice(Trust.DAMAGED, 0), true, null));
         } else if (lost == Halt.Remedy.FILL) {
             open.accept(theirs.overrules(own) ? new Plan.Join(theirs) : afresh);
         } else if (fromLeader) {

@@ -78,7 +78,7 @@ class QuorumRulesTest {
         group.start(A, Bench.EMPTY, false);
         group.start(B, Bench.EMPTY, false);
         assertThat(group.elect(C, A, B)).isFalse();
-        group.deliver(new Bench.Letter(C, A, new Message.VoteRequest(9, 9, true, Position.START)));
+        group.deliver(new Bench.Letter(C, A, new Message.VoteRequest(9, 9, true, Position.START, null)));
         assertThat(group.sync(A)).isTrue();
         group.start(A, group.disk(A), false);
         assertThat(group.elect(C, A, B)).isFalse();
@@ -89,10 +89,10 @@ class QuorumRulesTest {
         Bench group = ledBy(3, A, B, C);
         Position last = group.raft(B).log.last();
         group.losePatience(B);
-        assertThat(grants(group, C, new Message.VoteRequest(9, 1, true, Position.START))).isFalse();
-        assertThat(grants(group, A, new Message.VoteRequest(9, 2, true, last))).isTrue();
+        assertThat(grants(group, C, new Message.VoteRequest(9, 1, true, Position.START, null))).isFalse();
+        assertThat(grants(group, A, new Message.VoteRequest(9, 2, true, last, null))).isTrue();
         group.start(B, group.disk(B), true);
-        assertThat(grants(group, C, new Message.VoteRequest(9, 3, true, last))).isFalse();
+        assertThat(grants(group, C, new Message.VoteRequest(9, 3, true, last, null))).isFalse();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.payledger.consensus.replica;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -41,6 +43,31 @@ class TracelessRestoreTest {
         group.start(witness);
         group.awaitProblem(witness, "may have been acknowledged");
         assertThat(group.node(witness).diary().lines()).isEqualTo(lines);
+    }
+
+    /** The replica that lacks the last entry has heard from the leader since the snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPeerThatHasHeardOfItsLaterEntriesMakesTheRestoredMachineUnsure(boolean leaderIsRestored) {
+        int leader = group.leader();
+        int behind = group.followers().getFirst();
+        int restored = leaderIsRestored ? leader : group.followers().getLast();
+        int dead = leaderIsRestored ? group.followers().getLast() : leader;
+        Snapshot disk = group.machine(restored).disk().snapshot();
+        Snapshot memory = group.machine(restored).memory().snapshot();
+        group.write(1);
+        group.runFor(500);
+        List.of(dead, restored).forEach(node -> group.simulation.network().cut(behind, node));
+        group.write(1);
+        List<String> lines = List.copyOf(group.node(leader).diary().lines());
+        group.kill(dead, restored);
+        rewind(restored, disk, memory);
+        group.simulation.network().heal();
+        group.assertNoLeader();
+
+        group.start(dead);
+        group.write(1);
+        assertThat(group.node(group.leader()).diary().lines()).containsAll(lines);
     }
 
     @Test

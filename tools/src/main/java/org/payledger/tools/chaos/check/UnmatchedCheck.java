@@ -1,9 +1,13 @@
 package org.payledger.tools.chaos.check;
 
 import static org.payledger.tools.chaos.check.Promise.EXCEPTIONS;
+import static org.payledger.tools.chaos.check.Promise.FACTS;
 
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.chaos.check.Listed.Matter;
@@ -12,13 +16,16 @@ import org.payledger.tools.chaos.check.Payments.Known;
 import org.payledger.tools.chaos.history.Exchange;
 import org.payledger.tools.chaos.history.History;
 import org.payledger.tools.chaos.history.Listing;
+import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.Notify;
+import org.payledger.tools.chaos.history.Rules;
 import org.payledger.tools.chaos.history.Views.ListedException;
 
 /** A fact that reaches no payment is listed, and one that should have reached its payment is not. */
 record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed, Outcomes outcomes, Payments payments,
         Findings findings) {
-    void run() {
+    void run(Journal journal) {
+        datedFacts(journal);
         Set<ListedException> explained = new HashSet<>();
         for (Exchange exchange : history.exchanges()) {
             if (!(exchange.operation() instanceof Notify notify) || exchange.reply().status() == 200) continue;
@@ -38,6 +45,25 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
             // Healing lists what it cannot read.
             if (payments.withId(row.subject()) != null || row.kind().equals("unfollowed")) continue;
             findings.expect(EXCEPTIONS, explained.contains(row), () -> "nothing calls for " + row);
+        }
+    }
+
+    /** A fact that is dated well before the second payment of its key is refused, and one from after it is not. */
+    private void datedFacts(Journal journal) {
+        Map<String, Instant> times = new HashMap<>();
+        journal.commits().forEach(commit -> times.put(commit.transaction().id(), commit.transaction().time()));
+        Rules rules = history.rules();
+        for (Exchange exchange : history.exchanges()) {
+            if (!(exchange.operation() instanceof Notify notify) || notify.paymentKey() == null
+                    || !(notify.channel() instanceof Operation.Channel.Dated(Instant dated)))
+                continue;
+            Known payment = payments.namedBy(notify, exchange.sent());
+            Instant made = payment == null ? null : times.get(payment.id());
+            if (payment == null || made == null || payment.equals(payments.namedBy(notify, 0))) continue;
+            int status = exchange.reply().status();
+            findings.expect(FACTS, dated.isBefore(made)
+                    ? status != 200 || dated.plus(rules.window()).plus(rules.allowance()).isAfter(made)
+                    : status != 404, () -> exchange + " for the payment of " + made);
         }
     }
 
