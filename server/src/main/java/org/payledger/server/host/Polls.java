@@ -1,5 +1,6 @@
 package org.payledger.server.host;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -55,6 +56,8 @@ final class Polls {
     private final Map<Integer, Follower> followers = new HashMap<>();
     private final Set<Asking> open = new LinkedHashSet<>();
     private volatile @Nullable Disagreement disagreement;
+    /** Followers of the leader's origin, since another replica has had another answer. They no longer stand in for that one. */
+    private final Set<Integer> discredited = ConcurrentHashMap.newKeySet();
     /** How long a follower has lately taken over the leader. */
     private long usualNanos;
     private boolean watching;
@@ -96,6 +99,7 @@ final class Polls {
     void restart() {
         List.copyOf(open).forEach(asking -> asking.end(Verdict.UNHEARD));
         disagreement = null;
+        discredited.clear();
     }
 
     private static String describe(boolean outvoted) {
@@ -105,7 +109,7 @@ final class Polls {
 
     private @Nullable Disagreement recentDisagreement() {
         Disagreement last = disagreement;
-        return last != null && loop.nanoTime() - last.atNanos < REMEMBERED_NANOS ? last : null;
+        return last != null && (!discredited.isEmpty() || loop.nanoTime() - last.atNanos < REMEMBERED_NANOS) ? last : null;
     }
 
     private void disagree(boolean outvoted) {
@@ -119,15 +123,18 @@ final class Polls {
         return followers.computeIfAbsent(node, _ -> new Follower(node, loop.nanoTime()));
     }
 
+    private boolean isTwin(int node) {
+        return follower(node).origin == replica.origin().node();
+    }
+
     /** The other voters, with those first that will probably settle a poll soonest. */
     private List<Integer> ranked(List<Integer> voters) {
         long now = loop.nanoTime();
-        int origin = replica.origin().node();
         List<Integer> prompt = replica.promptFollowers();
         List<Integer> others = new ArrayList<>(voters);
         others.removeIf(node -> node == self);
         others.sort(Comparator.comparing((Integer node) -> follower(node).shunnedUntil - now > 0)
-                .thenComparing(node -> follower(node).origin == origin).thenComparingInt(prompt::indexOf));
+                .thenComparing(this::isTwin).thenComparingInt(prompt::indexOf));
         return others;
     }
 
@@ -193,7 +200,9 @@ final class Polls {
             if (!given) shun(follower);
             else if (own == null || waitedFor(node) < PATIENCE_NANOS) follower.slow = false;
             if (given && question.isOfEntry()) crossCheck.compare(opinion.time(), opinion.digest());
-            poll.add(node, vote);
+            if (!discredited.isEmpty())
+ discredited.removeIf(other -> !isTwin(other) || !order.contains(other));
+            poll.add(node, discredited.contains(node) ? new Poll.Vote(vote.origin(), Opinion.NONE) : vote);
             heard++;
             decide();
         }
@@ -233,6 +242,7 @@ final class Polls {
             // A dispute over digests has its own remedy.
             if ((verdict == Verdict.OUTVOTED || verdict == Verdict.CONTRADICTED) && !crossCheck.inDispute())
                 disagree(verdict == Verdict.OUTVOTED);
+            if (verdict == Verdict.CONTRADICTED) order.stream().filter(Polls.this::isTwin).forEach(discredited::add);
             then.accept(verdict);
         }
     }

@@ -168,6 +168,21 @@ final class DivergenceTest {
     }
 
     @Test
+    void theyShowNoneOnceTheThirdHasHadAnotherAnswer() {
+        forget(leader);
+        copyFromTheLeader((leader + 1) % 3);
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
+        cluster.machine((leader + 2) % 3).kill();
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
+        cluster.scheduler.runFor(Duration.ofMinutes(11));
+        assertUnanswered(gateway -> gateway.find(transfer.id()));
+        assertThat(host(leader).problem()).contains("another replica has another answer");
+        cluster.start((leader + 2) % 3);
+        cluster.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(balanceOfBob()).isEqualTo(500);
+    }
+
+    @Test
     void aCopyThatHasMatchedTheOthersCountsInItsOwnRight() {
         int copy = (leader + 1) % 3;
         copyFromTheLeader(copy);
