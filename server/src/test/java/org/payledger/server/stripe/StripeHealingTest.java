@@ -208,6 +208,7 @@ class StripeHealingTest {
         try (var _ = healer(connectedList())) {
             await(() -> rig.node.balance("k") == 9_900 && rig.node.balance("first") == 200);
         }
+        assertThat(rig.state("first")).isEqualTo("succeeded 200");
         assertThat(rig.exceptions()).isEmpty();
     }
 

@@ -91,9 +91,9 @@ final class Backups {
             }
             restored.demand("a restored cluster that is well", restored::isWell);
             restored.scheduler.runFor(Duration.ofSeconds(5));
-            new Owners(restored).awaitAgreement();
             var traffic = new Traffic(restored);
             if (!cluster.lostWrites) checkReplays(backup, original, traffic.callers);
+            new Owners(restored).awaitAgreement();
             List<List<Transaction>> feed = traffic.readEverything().feed();
             checkJournals(backup, original.feed(), feed);
             if (cluster.lostWrites && !cluster.plan.shortKeys()) {

@@ -48,18 +48,21 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
         }
     }
 
-    /** A fact that is dated well before the second payment of its key is refused, and one from after it is not. */
+    /** Once a key has been seen to expire, a fact from well before its key's payment is refused, and one from after it is not. */
     private void datedFacts(Journal journal) {
         Map<String, Instant> times = new HashMap<>();
         journal.commits().forEach(commit -> times.put(commit.transaction().id(), commit.transaction().time()));
         Rules rules = history.rules();
+        long firstExpiry = history.exchanges().stream()
+                .filter(each -> each.operation() instanceof Notify notify && payments.isAmbiguous(notify, each.sent()))
+                .mapToLong(Exchange::sent).min().orElse(Long.MAX_VALUE);
         for (Exchange exchange : history.exchanges()) {
-            if (!(exchange.operation() instanceof Notify notify) || notify.paymentKey() == null
+            if (exchange.sent() < firstExpiry || !(exchange.operation() instanceof Notify notify) || notify.paymentKey() == null
                     || !(notify.channel() instanceof Operation.Channel.Dated(Instant dated)))
                 continue;
             Known payment = payments.namedBy(notify, exchange.sent());
             Instant made = payment == null ? null : times.get(payment.id());
-            if (payment == null || made == null || payment.equals(payments.namedBy(notify, 0))) continue;
+            if (payment == null || made == null || payments.isAmbiguous(notify, exchange.sent())) continue;
             int status = exchange.reply().status();
             findings.expect(FACTS, dated.isBefore(made)
                     ? status != 200 || dated.plus(rules.window()).plus(rules.allowance()).isAfter(made)
