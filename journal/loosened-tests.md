@@ -58,4 +58,5 @@ A reviewer that wrote none of them, a model, read each change to an existing tes
 | `KeysAfterLossTest` waits for an admin key, where it used to demand it at once | It now checks that no revoked key works meanwhile. The key gets 401 until the review ends |
 | No test shows that the recovery of the map waits for the keys to be marked for review | Nothing yet |
 | The fault test waits up to 90 s for its backlog before two timed faults, so they never meet one | Nothing yet. The old check did measure the earlier fault |
+| No replay reached a restored ledger before its slots were in place, no dated fact reached a key in its first use, and a test of healing checked a balance for a state | All three are checked again |
 | `RestoreTest` demands `id_lost` where two expected failures demanded that the id lead to its replacement | It stays. This is a limit that was accepted, and no fix |

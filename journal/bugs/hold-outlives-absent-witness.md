@@ -23,6 +23,6 @@ cut off. So to those two the outage is a full stop. When the third returns, the 
 | Shorten the leap when the third returns | The index of holds is ordered by the leaps before each, so later holds would have to be indexed again |
 | Save what was seen | It would cover only the time until each stopped, and not a replica that was cut off throughout |
 
-The error is always towards keeping funds, and is at most the length of the outage. The hold can be voided, and cannot be captured.
+The error is always towards keeping funds, and is at most the length of the outage. The hold can be voided, and cannot be captured. A debit that needs its funds [now gets 503](expired-hold-refuses-debit.md).
 
 **Test.** `LedgerTimeTest.soDoesOneThatIsElectedWhileThatReplicaIsCutOff`, which is expected to fail.

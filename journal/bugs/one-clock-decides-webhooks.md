@@ -8,7 +8,8 @@
 
 **Fix.** While it knows two, both must give the same verdict, or the answer is 503. While it knows only its own, it refuses nothing for good, but accepts what is fresh, since the sole survivor of a forced quorum must serve.
 
-Letting ledger time break the tie was considered and dropped. It follows the earlier of two clocks, so it is no third witness.
+Letting ledger time break the tie was considered and dropped. It follows the earlier of two clocks, so it is no third witness. Nor can the 503 be narrower: it is given only where the two
+verdicts differ, and a right notification with one clock behind looks the same as a stale one with the other clock ahead.
 
 **Tests.** `WebhookVerifierTest.aClockThatNoMajorityBacksDecidesNothing` and `MedianClockTest.twoClocksAreTooFewToOutvoteOne`.
 

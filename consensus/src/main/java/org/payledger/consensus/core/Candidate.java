@@ -75,7 +75,8 @@ final class Candidate implements Role {
     public void flush() {
         if (!due) return;
         due = false;
-        var request = new Message.VoteRequest(raft.term(), ballot, roster != null, raft.log.last(), raft.holdings.of(raft.log.members()));
+        var request = new Message.VoteRequest(raft.term(), ballot, roster != null, raft.log.last(),
+                raft.holdings.of(raft.log.members()));
         for (int node : raft.log.members().all()) {
             if (node != raft.self && (roster == null || !granted.containsKey(node))) raft.send(node, request);
         }

@@ -1,8 +1,8 @@
 package org.payledger.consensus.core;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Since;
-import java.util.List;
 import org.payledger.ledger.codec.Tag;
 
 /**
@@ -54,10 +54,12 @@ public sealed interface Message {
      * @param binding false for a pre-vote, which asks about the next term and changes nothing
      */
     @Tag(5)
-    record VoteRequest(long term, long ballot, boolean binding, Position last, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
+    record VoteRequest(long term, long ballot, boolean binding, Position last,
+            @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
 
     @Tag(6)
-    record Vote(long term, long ballot, Voice voice, boolean granted, @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
+    record Vote(long term, long ballot, Voice voice, boolean granted,
+            @Since(value = 5, ignorable = true) @Nullable List<Held> holdings) implements Message {}
 
     /** Tells a follower that is caught up to stand at once. */
     @Tag(7)

@@ -1,7 +1,5 @@
 package org.payledger.ledger.gateway;
 
-import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.codec.Exact;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.HomeView;
@@ -121,7 +121,9 @@ final class Errands {
                 case Reply.Lacking(int shard, List<Reply.Lacking.Shortage> lacks) -> Futures.all(lacks, lack -> {
                     Need need = lack.need();
                     HomeView home = need.home();
-                    return home != null ? gather(need, home, lack.doubted()) : ask(shard, need).thenApply(aids -> vouch(lack, aids));
+                    return home != null
+                            ? gather(need, home, lack.doubted())
+                            : ask(shard, need).thenApply(aids -> vouch(lack, aids));
                 });
                 default -> completedFuture(List.of());
             };
@@ -164,7 +166,8 @@ final class Errands {
             if (before != null) gatheredTwice.add(home.id());
             return gathers.gather(need, home, before, since).thenApply(gathered -> {
                 if (!need.forced() && gathered.wouldRefuseInDoubt(need.debit(), doubtedAtHome))
-                    throw new Unavailable(need.account() + " has enough only if a hold has expired, and the time is in doubt", false);
+                    throw new Unavailable(
+                            need.account() + " has enough only if a hold has expired, and the time is in doubt", false);
                 return Stream.concat(gathered.aids().stream(), leaveToBorrow(need).stream()).toList();
             });
         }

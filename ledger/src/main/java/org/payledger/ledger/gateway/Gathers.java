@@ -160,7 +160,8 @@ final class Gathers {
             // What seemed enough before may have come from the very part that is asking.
             boolean enough = !round.repeated && yields.collected.compareTo(round.missing) >= 0;
             // A debit that takes turns needs the bound to get one.
-            if ((enough && round.rank == null) || !round.forDebit) return completedFuture(new Gathered(aids, Exact.ZERO));
+            if ((enough && round.rank == null) || !round.forDebit)
+                return completedFuture(new Gathered(aids, Exact.ZERO));
             return spans.read(round.home.id()).thenApply(second -> {
                 aids.add(new Aid.Bound(round.home.id(), second.orElseThrow().spendableAtMost(first)));
                 return new Gathered(aids, parts.get().stream().map(Reply.Part::doubted).filter(Objects::nonNull)

@@ -137,7 +137,8 @@ public sealed interface Reply {
      * @param doubted in a gather, what is set aside by holds that the clocks say have expired, if anything
      */
     @Tag(15)
-    record Part(int shard, Sums sums, Counters counters, long epoch, long lastTime, @Since(5) @Nullable Exact doubted) implements Reply {
+    record Part(int shard, Sums sums, Counters counters, long epoch, long lastTime,
+            @Since(5) @Nullable Exact doubted) implements Reply {
         public Part(int shard, Sums sums, Counters counters, long epoch, long lastTime) {
             this(shard, sums, counters, epoch, lastTime, null);
         }

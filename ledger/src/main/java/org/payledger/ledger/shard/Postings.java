@@ -118,7 +118,8 @@ final class Postings {
             // The gateway gives no bound to a debit that holds in doubt would pay.
             boolean certain = isShort(aids, account.id(), debit, isForced)
                     || (account.isHome() && account.atHome().activeLinks() == 0
-                            && (isForced || holds.doubted.amount(account).compareTo(account.missing(debit, repays)) < 0));
+                            && (isForced
+                                    || holds.doubted.amount(account).compareTo(account.missing(debit, repays)) < 0));
             if (certain && !isForced) return Reply.Refused.of(Refusal.Reason.INSUFFICIENT_FUNDS, account.id());
             if (certain && account.isHome()) {
                 indebting = with(indebting, leg);

@@ -1,14 +1,14 @@
 package org.payledger.ledger.gateway;
 
-import org.payledger.ledger.model.AccountKind;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
@@ -310,7 +310,8 @@ final class ClockJumpsTest extends LedgerScript {
         sweepAfter(end - world.date(0) - 10_000_000);
         Order all = payment(ann, shop, 1000, 0);
         if (placedMeanwhile) assertThatThrownBy(() -> submit(key, all)).hasMessageContaining("the time is in doubt");
-        else assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
+        else
+            assertThat(reason(submit(key, all))).isEqualTo(Refusal.Reason.INSUFFICIENT_FUNDS);
         assertThat(held()).isEqualTo(100);
         world.pass(end - world.date(0) + 500_000);
         applied(all);

@@ -1,6 +1,5 @@
 package org.payledger.server.host;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Replica;
@@ -109,7 +109,9 @@ final class Polls {
 
     private @Nullable Disagreement recentDisagreement() {
         Disagreement last = disagreement;
-        return last != null && (!discredited.isEmpty() || loop.nanoTime() - last.atNanos < REMEMBERED_NANOS) ? last : null;
+        return last != null && (!discredited.isEmpty() || loop.nanoTime() - last.atNanos < REMEMBERED_NANOS)
+                ? last
+                : null;
     }
 
     private void disagree(boolean outvoted) {
@@ -201,7 +203,7 @@ final class Polls {
             else if (own == null || waitedFor(node) < PATIENCE_NANOS) follower.slow = false;
             if (given && question.isOfEntry()) crossCheck.compare(opinion.time(), opinion.digest());
             if (!discredited.isEmpty())
- discredited.removeIf(other -> !isTwin(other) || !order.contains(other));
+                discredited.removeIf(other -> !isTwin(other) || !order.contains(other));
             poll.add(node, discredited.contains(node) ? new Poll.Vote(vote.origin(), Opinion.NONE) : vote);
             heard++;
             decide();

@@ -57,7 +57,8 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
                 .filter(each -> each.operation() instanceof Notify notify && payments.isAmbiguous(notify, each.sent()))
                 .mapToLong(Exchange::sent).min().orElse(Long.MAX_VALUE);
         for (Exchange exchange : history.exchanges()) {
-            if (exchange.sent() < firstExpiry || !(exchange.operation() instanceof Notify notify) || notify.paymentKey() == null
+            if (exchange.sent() < firstExpiry || !(exchange.operation() instanceof Notify notify)
+                    || notify.paymentKey() == null
                     || !(notify.channel() instanceof Operation.Channel.Dated(Instant dated)))
                 continue;
             Known payment = payments.namedBy(notify, exchange.sent());
