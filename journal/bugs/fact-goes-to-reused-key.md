@@ -13,15 +13,19 @@ their slots, and a mending writes those of the claims that it finds. A refund, d
 ended is listed and moves nothing, unless its charge has an age to judge by. A row starts with the period of its use, and two uses are
 never in one period. So a payment writes its row without reading any, and the rows need no filter. Only such a notice reads them.
 
-**Still open** for a use from before version 5. Its payment is in the journal of whichever shard executed it, with no index by key, and
-before 0.4.0 with no trace of its key at all.
+Uses from before version 5 are filled in after `finalize` (`Backfill`). Each shard walks over its claims, and then over its journal, where a payment has borne its key's prefix since 0.4.0.
+The janitor carries each page to the keys' owners, and only then is the step logged. One use may be found twice, so these rows have shorter periods of their own, which tell whether it came before the present claim.
+A fence starts the walk again if the forced shard may have lost its rows.
 
-**Test.** `ReusedKeysTest`, of which `aFirstUseBeforeVersion5IsKnownToo` is expected to fail, and
+**Still open** for a use from before 0.4.0 whose claim had expired by `finalize`. No fix is possible: its record has no trace of the key, so ledgers that paid under different keys
+are byte for byte the same. The fix also holds for a key only once the walk has passed it. Refusing meanwhile would stop every refund by key for hours on a large ledger.
+
+**Test.** `ReusedKeysTest`, `BackfillTest`, of which `soIsOneThatExpiredUnderAnOlderRelease` is expected to fail, `MendingTest.soIsOneFromBeforeVersion5` and
 `MendingTest.aUseOfAKeyThatWasLostIsRememberedAgain`. The model used to demand that such a refund go to the new payment, and now demands that it does not.
 
 **Cost.** A new table and rule. Each keyed request writes one more row, of about 12 bytes, which is kept for ever. A move copies all such rows of its
 slots before it pauses them. Such a notice reads a block of each of the table's files, on a worker. A right refund of the new payment
-is listed too if it names the key, since nothing tells it from the old one's.
+is listed too if it names the key, since nothing tells it from the old one's. The walk reads the whole journal once, and writes a row for each old payment.
 
 **What did not work.** A trial build kept a row only for each key that a notice had named. The refund still went to the new payment if no
 notice had named the first use, and the rows' filters stayed in memory for good. Rows that start with the key would need a scan, which passes over the

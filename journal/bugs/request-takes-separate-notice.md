@@ -9,6 +9,9 @@ This is still open, and no fix is possible.
 **Cause.** The ledger has seen a request of 300 and a notice of 300 under an id that it does not know. That is exactly what it sees when the notice is the request's own, where
 moving money again would refund twice. No rule can tell two equal histories apart.
 
+No other field helps. A notice that is dated before the request may be its own, since a caller may ask the processor first. A label or an idempotency key at the processor can show that
+two are the same, but its absence does not show that they differ.
+
 **Fix.** None. The second notice puts it right, and a request with an id of its own never has the fault.
 
 **Test.** `NoticeOrderTest.aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice`, which is expected to fail.

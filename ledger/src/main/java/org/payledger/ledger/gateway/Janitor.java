@@ -53,6 +53,7 @@ public final class Janitor {
     }
 
     private static final int DEBT_PAGES_PER_RUN = 5;
+    private static final int BACKFILL_PAGES_PER_RUN = 5;
 
     private final Gateway gateway;
     private final Calls calls;
@@ -75,6 +76,8 @@ public final class Janitor {
                 new Chore(cursor -> carryReferrals().thenApply(_ -> cursor)),
                 new Chore(cursor -> strayLinks.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
+                new Chore(BACKFILL_PAGES_PER_RUN,
+                        _ -> new Backfiller(gateway, shard).step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
                 new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
                 new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)));

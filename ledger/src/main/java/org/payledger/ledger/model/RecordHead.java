@@ -6,15 +6,18 @@ import org.payledger.ledger.codec.Decoder;
 /** What names a journal record, read from any of its {@linkplain ShortRecords forms}. It may be used again. */
 public final class RecordHead {
     private static final int PAYMENT = Codec.tagOf(Cause.Payment.class);
+    private static final int REPORTED = Codec.tagOf(Cause.Reported.class);
     private static final int SEAL = Codec.tagOf(Cause.Seal.class);
 
     public long time;
     public long keyPrefix;
     public boolean isPayment;
+    public boolean isReported;
     private boolean isSeal;
 
     public RecordHead read(Decoder in) {
         isPayment = in.skipIf(ShortRecords.PAYMENT);
+        isReported = false;
         isSeal = false;
         if (isPayment || in.skipIf(ShortRecords.SUCCESS)) {
             time = in.readFixed();
@@ -26,6 +29,7 @@ public final class RecordHead {
         time = first < 0 ? ~first : first;
         int cause = in.readByte();
         isPayment = cause == PAYMENT;
+        isReported = cause == REPORTED;
         isSeal = cause == SEAL;
         return this;
     }

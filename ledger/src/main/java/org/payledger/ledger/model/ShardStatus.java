@@ -1,6 +1,8 @@
 package org.payledger.ledger.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 
 /**
  * A shard at one instant.
@@ -8,6 +10,7 @@ import java.util.List;
  * @param openAnomalies a count for each {@link Anomaly.Kind}, by ordinal
  * @param parkedKeys how many keys have facts waiting for their payment
  * @param shardsKnown one more than the highest shard that it has exchanged slots with, or than the first shards
+ * @param recordsToBackfill how many from before cluster version 5 it has yet to go through, or null if it is done
  */
 public record ShardStatus(long clock, long lastPosition, List<Total> totals, List<Long> openAnomalies,
-        long parkedKeys, int shardsKnown) {}
+        long parkedKeys, int shardsKnown, @Since(5) @Nullable Long recordsToBackfill) {}

@@ -128,6 +128,16 @@ public sealed interface Command {
     @Tag(16)
     record FlagOverdue(List<Long> positions, long upTo) implements Command {}
 
+    /** To the owner of the first one's slot: keeps those uses of keys that are its own, and replies with the rest. */
+    @Tag(170)
+    @Since(5)
+    record Remember(List<Parcel.OfUse> uses) implements Command {}
+
+    /** Notes that a page of {@link Reply.Backfill} has been dealt with, unless the walk is no longer at its start. */
+    @Tag(171)
+    @Since(5)
+    record StepBackfill(BackfillPlace from, BackfillPlace to) implements Command {}
+
     @Tag(17)
     record CloseAnomaly(Digest digest, String note) implements Command {}
 

@@ -99,6 +99,11 @@ public final class FrameCheck {
             case Command.Rejoin rejoin -> part(rejoin.part().part());
             case Command.FlagOverdue flag ->
                 flag.positions().forEach(position -> require(position > 0 && position <= flag.upTo(), "a position"));
+            case Command.Remember remember -> {
+                require(!remember.uses().isEmpty(), "a list of uses");
+                remember.uses().forEach(FrameCheck::parcel);
+            }
+            case Command.StepBackfill step -> require(step.to().position() >= 0, "a position");
             case Command.BeginMove begin -> move(new Move(begin.from(), begin.to(), 0, begin.target(), 0));
             case Command.Pack pack -> {
                 move(pack.move());

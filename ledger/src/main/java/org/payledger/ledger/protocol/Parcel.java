@@ -26,7 +26,7 @@ public sealed interface Parcel {
     @Tag(20)
     record OfNotices(KeyHash key, ParkedPage page) implements Parcel {}
 
-    /** That a key was used in a period, which is counted in keys' lives from 1970. */
+    /** That a key was used in a period, which is counted in keys' lives from 1970. A negative one is from before version 5. */
     @Tag(21)
     @Since(5)
     record OfUse(int slot, long keyHigh, long period) implements Parcel {}

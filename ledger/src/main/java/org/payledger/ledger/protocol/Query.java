@@ -137,6 +137,11 @@ public sealed interface Query {
         public static final int PAGE = 2000;
     }
 
+    /** The next page of the shard's past from before cluster version 5, if any is left. */
+    @Tag(170)
+    @Since(5)
+    record Backfill() implements Query {}
+
     /** The claims of moving slots, while the source still serves them, or of a move that has ended. */
     @Tag(17)
     record Claims(Move move, byte[] cursor) implements Query {}

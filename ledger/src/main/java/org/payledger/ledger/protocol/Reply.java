@@ -204,6 +204,13 @@ public sealed interface Reply {
     @Tag(26)
     record Overdue(List<Long> positions, long upTo) implements Reply {}
 
+    /** A page of a shard's past: the uses of keys for their owners, and the notices to deliver again. */
+    @Tag(170)
+    @Since(5)
+    record Backfill(List<Parcel.OfUse> uses, List<Command.Deliver> notices, BackfillPlace from, BackfillPlace to)
+            implements
+                Reply {}
+
     @Tag(27)
     record Moving(Move move) implements Reply {}
 

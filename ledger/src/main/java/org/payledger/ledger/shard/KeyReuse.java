@@ -36,7 +36,7 @@ final class KeyReuse {
 
     /** On the key's owner: whether the notice could as well be about a use of the key that has expired. */
     boolean isAmbiguous(KeyHash key, Notice notice) {
-        return isAgeless(notice) && uses.hasEnded(key, keys.claim(RowKeys.key(key)) != null);
+        return isAgeless(notice) && uses.hasEnded(key, keys.claim(RowKeys.key(key)));
     }
 
     /** @param listed the time before which the processor's list puts the notice, or 0 */

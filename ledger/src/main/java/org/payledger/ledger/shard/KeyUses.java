@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
@@ -16,6 +18,10 @@ import org.payledger.ledger.store.Table;
 /**
  * A lasting row for each use of a key, which outlives its claim. Time is cut into <b>periods</b> of a key's life, so two
  * uses of one key are never in the same period, and a row can be written without reading any.
+ *
+ * <p>The uses from before cluster version 5 are {@linkplain Backfill found later}, each perhaps more than once, and with
+ * only their key's prefix and a time near their claim's. They have <b>old periods</b>, which are negative. Those are so
+ * short that one tells whether a use came before the key's present claim.
  */
 final class KeyUses {
     private static final int ROW_BYTES = 12;
@@ -51,6 +57,17 @@ final class KeyUses {
         return claimTime / rules.keyLifeMicros();
     }
 
+    /** A use from before version 5, from the time of its claim or of its payment. */
+    Parcel.OfUse old(long keyPrefix, long time) {
+        KeyHash key = KeyHash.firstWith(keyPrefix);
+        return new Parcel.OfUse(key.slot(), key.digest().high(), ~(time / oldPeriodMicros()));
+    }
+
+    /** An earlier use's payment is more than the retention before a claim, so its period ends over one period before. */
+    private long oldPeriodMicros() {
+        return Math.ceilDiv(rules.retentionMicros(), 2);
+    }
+
     /** Every payment comes here, so this allocates nothing. */
     void add(int slot, long keyHigh, long period) {
         if (periods.isEmpty() || periods.get(latest) != period) {
@@ -64,24 +81,31 @@ final class KeyUses {
         rows.putEncoded(row);
     }
 
-    /** The most that the next entry may look in, since the first may end with it. */
-    int periods() {
-        return periods.size();
+    /** All that the next entry may look in, since the first may end with it. */
+    List<Long> periods() {
+        return periods;
     }
 
-    /** How many periods {@link #hasEnded} looks in. It is none until one has passed, since no use can have ended. */
-    private int periodsToRead() {
-        return periods.size() == 1 && periods.getFirst() == header.clock / rules.keyLifeMicros() ? 0 : periods.size();
+    /** @param claim the key's present one */
+    boolean hasEnded(KeyHash key, @Nullable Claim claim) {
+        // Nothing is read until a period has passed.
+        if (periods.size() == 1 && periods.getFirst() == periodOf(header.clock)) return false;
+        long presentSince = claim == null ? Long.MAX_VALUE : claim.time() - oldPeriodMicros() / 2;
+        int others = claim == null ? 0 : -1;
+        for (int index = 0; index < periods.size(); index++) {
+            long period = periods.get(index);
+            if (period < 0 && -period * oldPeriodMicros() > presentSince) continue;
+            if (rows.get(rowOf(key, index, period)) != null && (period < 0 || ++others > 0)) return true;
+        }
+        return false;
     }
 
-    /** @param isClaimed whether the key is in use now */
-    boolean hasEnded(KeyHash key, boolean isClaimed) {
-        return rowsOf(key, periodsToRead()).filter(use -> rows.get(use) != null).count() > (isClaimed ? 1 : 0);
+    static Stream<byte[]> rowsOf(KeyHash key, List<Long> periods) {
+        return IntStream.range(0, periods.size()).mapToObj(index -> rowOf(key, index, periods.get(index)));
     }
 
-    static Stream<byte[]> rowsOf(KeyHash key, int periods) {
-        return IntStream.range(0, periods)
-                .mapToObj(index -> key(index, key.slot(), key.digest().high()));
+    private static byte[] rowOf(KeyHash key, int index, long period) {
+        return key(index, key.slot(), (period < 0 ? KeyHash.firstWith(key.prefix()) : key).digest().high());
     }
 
     /** Where the uses of a move's slots begin, or empty if there are none. */

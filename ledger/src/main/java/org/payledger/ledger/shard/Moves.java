@@ -135,8 +135,21 @@ final class Moves {
 
     /** Notes that a key which had no claim has got one. If its slot is leaving, that goes too. */
     void used(int slot, long keyHigh, long claimTime) {
-        if (!uses.areKept()) return;
-        long period = uses.periodOf(claimTime);
+        if (uses.areKept()) keepUse(slot, keyHigh, uses.periodOf(claimTime));
+    }
+
+    Reply remember(List<Parcel.OfUse> found) {
+        if (!territory.owns(found.getFirst().slot())) return territory.moved(found.getFirst().slot());
+        List<Parcel> rest = new ArrayList<>();
+        for (Parcel.OfUse use : found) {
+            if (territory.owns(use.slot())) keepUse(use.slot(), use.keyHigh(), use.period());
+            else
+                rest.add(use);
+        }
+        return new Reply.Parcels(rest, RowKeys.FIRST);
+    }
+
+    private void keepUse(int slot, long keyHigh, long period) {
         uses.add(slot, keyHigh, period);
         if (isLeaving(slot))
             keep('u', RowKeys.result(period, new Digest(keyHigh, slot)), new Parcel.OfUse(slot, keyHigh, period));

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -11,12 +12,12 @@ import org.payledger.ledger.protocol.SuccessNotice;
  * @param parked whether any key has notices waiting for it
  * @param holds whether any hold may be open
  * @param overduePosition up to where payments may be listed as overdue
- * @param periods in how many a key's uses are looked for
+ * @param periods in which a key's uses are looked for
  * @param owes whether any account of a slot may owe
  * @param pending whether a notice is known to read nothing
  * @param idle whether a tick is known to have nothing to do
  */
-record Outlook(Territory.Tenure tenure, boolean parked, boolean holds, long overduePosition, int periods,
+record Outlook(Territory.Tenure tenure, boolean parked, boolean holds, long overduePosition, List<Long> periods,
         IntPredicate owes, Predicate<SuccessNotice> pending, BooleanSupplier idle) {
     /** The same for another thread, which must not ask the shard. */
     Outlook forWorker(boolean anyDebts) {

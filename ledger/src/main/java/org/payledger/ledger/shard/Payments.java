@@ -140,10 +140,14 @@ final class Payments {
                 || (after.excess().signum() > 0 && after.excess().compareTo(before.excess()) > 0)) {
             return Reply.Refused.of(Refusal.Reason.REFUND_EXCEEDS_PAYMENT);
         }
-        // Nothing tells whether a request with no id is the refund that a free notice reported, or one more like it.
-        if (header.follows(RuleVersion.V0_5) && !known.isReported()
-                && after.totals().deductions().equals(before.totals().deductions())) {
-            return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
+        if (header.follows(RuleVersion.V0_5)) {
+            boolean moves = !after.totals().deductions().equals(before.totals().deductions());
+            // Nothing tells whether a request with no id is the refund that a free notice reported, or one more like it.
+            if (!known.isReported() && !moves) return new Reply.Refused(Refusal.MAY_BE_REPORTED, false);
+            // Nor whether a notice that stands in for such a request is that one's, or this one's.
+            if (moves && known.attempts().stream().anyMatch(before::counts)) {
+                return Reply.Refused.of(Refusal.Reason.REFUND_EXISTS);
+            }
         }
         return advance(payment, draft, after, account -> !account.id().equals(payment.terms.merchant()),
                 earlier -> new Cause.Refund(earlier, id, order.amount(), order.metadata()), aids);
@@ -186,6 +190,22 @@ final class Payments {
                 ? state.parts()
                 : payment.known().facts().parts().size();
         return parts > query.mostParts() ? new Reply.Large(parts) : viewed(new Reply.Found(payment));
+    }
+
+    /**
+     * Whether a notice that version 4 applied is worth applying again. A refund that was paid out of a failed charge is
+     * not: it would stop counting, and only its next event would list that.
+     */
+    boolean meansMoreAtVersion5(long position, Notice notice) {
+        if (!(journal.sequel(position) instanceof Sequel.Totalled(PaymentState state, _))) return false;
+        return switch (notice) {
+            case Notice.Processing _ ->
+                new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
+            case Notice.Refund(Charge charge, Fact fact, String request, _) ->
+                fact.type() == Fact.Type.REFUND_FAILED || (!request.isEmpty() && state.attempts().stream()
+                        .noneMatch(attempt -> Binding.hasEnded(attempt) && attempt.charge().isSameAs(charge)));
+            default -> false;
+        };
     }
 
     /** Whether a notice says no more than that its payment succeeded. */

@@ -1,7 +1,6 @@
 package org.payledger.ledger.shard;
 
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,6 +20,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.FrameCheck;
 import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.protocol.KeyedCommand;
@@ -40,8 +40,6 @@ import org.payledger.ledger.store.StoreReader;
  * the first three throws, the replica must stop, so a frame must pass {@link FrameCheck} before it is logged.
  */
 public final class Shard {
-
-    private static final int MAX_CUTS = 512;
     private static final byte[] NO_REPLY = new byte[0];
 
     private final GuardedStore store;
@@ -74,12 +72,13 @@ public final class Shard {
     private final KeyedOrders keyed;
     private final AccountReads accounts;
     private final Registers registers;
+    private final Backfill backfill;
     private final KeyedCommand keyedCommand = new KeyedCommand();
     private final SuccessNotice success = new SuccessNotice();
     private final Replies replies;
     private final ReplyHash replyHash = new ReplyHash();
     private final Resends resends = new Resends();
-    private final TreeMap<Long, Runnable> cuts = new TreeMap<>();
+    private final Cuts cuts = new Cuts();
 
     /** @param genesis the slot map that the ledger was made with, also for a shard that is added later */
     public Shard(int number, LedgerRules rules, SlotMap genesis, Store rows) {
@@ -118,6 +117,7 @@ public final class Shard {
                 new OldPayments(header, journal, postings, anomalies, overdue));
         oldParked = new OldParkedFacts(store, header, anomalies);
         KeyUses uses = new KeyUses(store, rules, header);
+        backfill = new Backfill(store, header, journal, keys, uses, payments);
         KeyReuse reuse = new KeyReuse(rules, header, leaps, keys, uses);
         early = new EarlyNotices(rules, header, territory, journal, keys, new ParkedNotices(store, header, oldParked),
                 oldParked, payments, anomalies, lost, reuse);
@@ -166,6 +166,7 @@ public final class Shard {
      * @param forcedQuorums how often the quorum had been forced when the entry was proposed
      */
     public void begin(RuleVersion version, long leaderClockMicros, @Nullable Stopwatch stopwatch, int forcedQuorums) {
+        backfill.enter(version);
         header.enter(version);
         boolean justForced = forcedQuorums > lost.forcedQuorums();
         if (header.follows(RuleVersion.V0_3)) lost.noteForcedQuorums(forcedQuorums, leaderClockMicros);
@@ -284,7 +285,7 @@ public final class Shard {
 
     public ShardStatus status() {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(), header.openAnomalies(),
-                header.parkedKeys, territory.shardsKnown());
+                header.parkedKeys, territory.shardsKnown(), backfill.recordsLeft());
     }
 
     /**
@@ -295,10 +296,7 @@ public final class Shard {
      * @return false if that moment has passed
      */
     public boolean cutAt(long timeMicros, Runnable action) {
-        if (header.clock > timeMicros) return false;
-        cuts.put(timeMicros, action);
-        if (cuts.size() > MAX_CUTS) cuts.pollLastEntry();
-        return true;
+        return cuts.add(header, timeMicros, action);
     }
 
     /**
@@ -319,10 +317,7 @@ public final class Shard {
         // Saving here too keeps the stored totals, and so each seal, the same on replicas that make no cut.
         book.save();
         journal.endRun();
-        while (!cuts.isEmpty() && time > cuts.firstKey()) {
-            header.save();
-            cuts.pollFirstEntry().getValue().run();
-        }
+        cuts.runBefore(header, time);
     }
 
     private void arriveAt(long time) {
@@ -421,10 +416,15 @@ public final class Shard {
                 yield new Reply.Status(status());
             }
             case Command.FlagOverdue flag -> overdue.flag(flag);
+            case Command.Remember remember -> moves.remember(remember.uses());
+            case Command.StepBackfill step -> backfill.step(step);
             case Command.CloseAnomaly(Digest digest, String note) -> anomalies.close(digest, note);
             case Command.SetRegister set -> lost.setRegister(set);
             case Command.Reclaim reclaim -> lost.reclaim(reclaim, moves::reclaim);
-            case Command.Fence fence -> fences.putUp(fence.doubt());
+            case Command.Fence(Doubt doubt) -> {
+                backfill.allowFor(doubt);
+                yield fences.putUp(doubt);
+            }
             case Command.Pass pass -> fences.pass(pass);
             case Command.Restate restate -> keyed.restate(restate);
             case Command.Adopt adopt -> keyed.adopt(adopt);
@@ -485,6 +485,7 @@ public final class Shard {
             case Query.ParkedNotices parked -> early.read(parked);
             case Query.Referrals _ -> anomalies.referrals();
             case Query.Overdue _ -> overdue.find();
+            case Query.Backfill _ -> backfill.page();
             case Query.Claims(Move move, byte[] cursor) -> moves.claims(move, cursor);
             case Query.FormerHomes(Move move, byte[] cursor) -> moves.formerHomes(move, cursor);
             case Query.Packed(Move move, byte[] cursor) -> moves.during(move, () -> moves.packed(move, cursor));

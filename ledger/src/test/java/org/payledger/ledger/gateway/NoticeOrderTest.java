@@ -91,6 +91,41 @@ final class NoticeOrderTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"refund id=a amount=400", "refund charge=c amount=400 for=a"})
+    void norCanOneThatStandsInForARequestWithNoId(String notice) {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, "ask amount=400;" + notice);
+        assertThat(LedgerScript.reason(ledger.refund(payment, "a", 400))).isEqualTo(Refusal.Reason.REFUND_EXISTS);
+        assertThat(ledger.balance("shop")).isEqualTo(600);
+
+        Story.play(ledger, payment, "refund id=second amount=400");
+        assertThat(ledger.refund(payment, "a", 400)).isInstanceOf(Outcome.Applied.class);
+        assertThat(ledger.balance("shop")).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the fix is a rule of version 5", withExceptions = AssertionError.class)
+    void norCanItAtVersion4() {
+        OneShard ledger = new OneShard();
+        ledger.version = RuleVersion.V0_4;
+        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT),
+                "ask amount=400; refund amount=400; ask id=x amount=400");
+        assertThat(ledger.balance("shop")).isEqualTo(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ask amount=300; ask id=x amount=300; refund amount=300",
+            "ask id=x amount=300; ask amount=300; refund amount=300",
+            "ask id=x amount=300; refund amount=300; ask amount=300",
+            "refund amount=300; ask id=x amount=300; ask amount=300"})
+    void theNoticeOfARequestWithAnIdStandsInForNoOther(String story) {
+        OneShard ledger = new OneShard();
+        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT), story);
+        assertThat(ledger.balance("shop")).isEqualTo(400);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRefundThatBoreAnothersLabelForAWhileCountsOnce(boolean askedFirst) {
         String requests = "ask id=a amount=300; ask id=b amount=500";
@@ -172,7 +207,6 @@ final class NoticeOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing walks the failed payments at finalize", withExceptions = AssertionError.class)
     void aSecondDebitFromBeforeVersion5IsWatched() {
         OneShard ledger = new OneShard();
         ledger.version = RuleVersion.V0_4;

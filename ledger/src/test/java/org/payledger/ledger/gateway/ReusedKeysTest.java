@@ -8,9 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Fact;
@@ -22,8 +19,6 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.shard.RuleVersion;
-import org.payledger.ledger.simulation.World;
 
 /** Notices name a key that may have made an earlier payment, whose claim has expired. */
 final class ReusedKeysTest extends LedgerScript {
@@ -114,21 +109,6 @@ final class ReusedKeysTest extends LedgerScript {
         sweepAfter(31 * DAY);
         assertThat(send(Notice.of(REFUND))).isEqualTo(Delivery.APPLIED);
         assertThat(balance(shop)).isEqualTo(160);
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 keeps nothing of a key's use", withExceptions = AssertionError.class)
-    void aFirstUseBeforeVersion5IsKnownToo() {
-        World old = new World(1, LedgerRules.defaults(1), 1, 0);
-        old.follow(RuleVersion.V0_4);
-        Gateway door = old.newGateway();
-        old.await(door.createAccount(new AccountDefinition(ann, AccountKind.CUSTOMER, USD, 200, 0)));
-        old.await(door.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
-        old.await(door.submit(key, payment(ann, shop, 100, 0)));
-        old.follow(RuleVersion.LATEST);
-        old.pass(33 * DAY);
-        old.await(door.submit(key, payment(ann, shop, 99, 0)));
-        assertThat(old.await(door.notifyByKey(key, REFUND))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
     }
 
     @Test

@@ -49,6 +49,23 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
+    void soIsOneFromBeforeVersion5() {
+        open(RuleVersion.V0_4);
+        TransactionId paid = applied(key, payment);
+        world.pass(33 * 86_400 * SECOND);
+        world.send(LOSER, new Command.Tick());
+        world.send(SURVIVOR, new Command.Tick());
+        world.follow(RuleVersion.LATEST);
+        int before = loser.entries();
+        tend(List.of(new Janitor(gateway, SURVIVOR)));
+        loser.loseAllBut(before);
+        mend();
+        tend(List.of(new Janitor(gateway, SURVIVOR)));
+        assertThat(applied(key, payment)).isNotEqualTo(paid);
+        assertThat(world.await(gateway.notifyByKey(key, Fact.FAILED))).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+    }
+
+    @Test
     void aLeaderThatKnowsOfNoCommittedTimeSearchesAllOfHistory() {
         open(RuleVersion.LATEST);
         TransactionId paid = applied(key, payment);

@@ -77,10 +77,10 @@ public final class ClusterApi {
         }
         ClusterMap map = node.maps().current();
         long clockMicros = node.gossip().clockMicros();
-        var exceptions = openExceptions();
+        var statuses = shardStatuses();
         return reports(map)
-                .thenCompose(reports -> exceptions.thenCompose(open -> node.loop().offload(Loop.Workers.BACKGROUND,
-                        () -> ClusterStatus.of(map, census.own(), clockMicros, reports, open.orElse(null)))));
+                .thenCompose(reports -> statuses.thenCompose(shards -> node.loop().offload(Loop.Workers.BACKGROUND,
+                        () -> ClusterStatus.of(map, census.own(), clockMicros, reports, shards.orElse(null)))));
     }
 
     private CompletableFuture<List<NodeReport>> reports(ClusterMap map) {
@@ -88,16 +88,10 @@ public final class ClusterApi {
     }
 
     /** Empty if some shard does not answer in time. */
-    private CompletableFuture<Optional<Long>> openExceptions() {
-        return gateway.call(Gateway::statuses)
-                .thenApply(shards -> shards.stream().mapToLong(ClusterApi::openExceptions).sum())
-                .handle((sum, _) -> Optional.ofNullable(sum))
+    private CompletableFuture<Optional<List<ShardStatus>>> shardStatuses() {
+        return gateway.call(Gateway::statuses).handle((shards, _) -> Optional.ofNullable(shards))
                 .applyToEither(node.loop().after(MILLISECONDS.toNanos(EXCEPTIONS_WAIT_MILLIS))
                         .thenApply(_ -> Optional.empty()), Function.identity());
-    }
-
-    private static long openExceptions(ShardStatus shard) {
-        return shard.openAnomalies().stream().mapToLong(Long::longValue).sum();
     }
 
     private CompletableFuture<Response> add(Request request) {

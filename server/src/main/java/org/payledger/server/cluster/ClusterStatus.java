@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.audit.Finding;
 import org.payledger.server.host.ClusterVersions;
 
@@ -44,8 +45,9 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
     /** The lag is that of the replica whose audit is furthest behind. Each finding is a sentence. */
     public record Audit(double lagSeconds, List<String> findings) {}
 
+    /** @param statuses null while some shard cannot be read */
     static ClusterStatus of(ClusterMap map, NodeReport own, long clockMicros, List<NodeReport> reports,
-            @Nullable Long openExceptions) {
+            @Nullable List<ShardStatus> statuses) {
         Map<Integer, NodeReport> byNode = reports.stream().collect(toMap(NodeReport::node, report -> report));
         List<String> problems = new ArrayList<>();
         List<Node> nodes = map.present().stream()
@@ -59,9 +61,13 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         var audit = new Audit(reports.stream().mapToLong(report -> report.audit().lagMillis()).max().orElse(0) / 1000.0,
                 reports.stream().flatMap(report -> report.audit().findings().stream()).map(Finding::sentence).toList());
         if (!audit.findings().isEmpty()) problems.add("The audit has findings.");
+        Long openExceptions = statuses == null
+                ? null
+                : statuses.stream().flatMap(shard -> shard.openAnomalies().stream()).reduce(0L, Long::sum);
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
-                openExceptions, traffic, audit, problems, Finalization.toDo(map, reports));
+                openExceptions, traffic, audit, problems,
+                Finalization.toDo(map, reports, statuses == null ? List.of() : statuses));
     }
 
     private static Node node(Member member, @Nullable NodeReport report, long clockMicros, List<String> problems) {

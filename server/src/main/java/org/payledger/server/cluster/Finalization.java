@@ -5,16 +5,25 @@ import static java.util.stream.Collectors.toMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.host.ClusterVersions;
 
 /** The last step of an upgrade, which raises the cluster's version once every node can serve it. */
 public final class Finalization {
     private static final int NODES_NAMED = 10;
+    /** These take only seconds. */
+    private static final long FEW_RECORDS = 50_000;
 
     private Finalization() {}
 
     /** What is left of an upgrade that has begun, as sentences for an operator. */
-    static List<String> toDo(ClusterMap map, List<NodeReport> reports) {
+    static List<String> toDo(ClusterMap map, List<NodeReport> reports, List<ShardStatus> shards) {
+        long left = shards.stream().map(ShardStatus::recordsToBackfill).filter(Objects::nonNull).reduce(0L, Long::sum);
+        if (left > FEW_RECORDS) {
+            return List.of("Wait while the shards go through " + left + " more records from before version 5."
+                    + " Until then, name an old payment by its id in a notification.");
+        }
         int next = map.clusterVersion() + 1;
         long ready = reports.stream().filter(report -> report.supports().includes(next)).count();
         if (ready == 0) return List.of();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.payledger.consensus.ReplicaStatus.Phase;
+import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.api.Contract;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.host.ClusterVersions;
@@ -44,6 +45,15 @@ class ClusterStatusTest {
         assertThat(status.problems()).isEmpty();
         assertThat(status.toDo()).singleElement().asString().contains("so run `payledger cluster finalize`");
         assertThat(ClusterStatus.of(lone, LEADER, 0, List.of(LEADER), null).toDo()).isEmpty();
+    }
+
+    @Test
+    void soIsWaitingForALongBackfill() {
+        List<ShardStatus> shards = List.of(new ShardStatus(0, 0, List.of(), List.of(1L, 2L), 0, 1, 700_000L),
+                new ShardStatus(0, 0, List.of(), List.of(4L), 0, 1, null));
+        ClusterStatus status = ClusterStatus.of(Clusters.founded(1, 0, 1, 1), LEADER, 0, List.of(LEADER), shards);
+        assertThat(status.toDo()).singleElement().asString().contains("700000 more records");
+        assertThat(status.openExceptions()).isEqualTo(7);
     }
 
     @Test

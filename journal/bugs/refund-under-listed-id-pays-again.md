@@ -1,0 +1,13 @@
+# A request under the id that the payment already listed returned the money again
+
+**Found by** the tester of the core, a model.
+
+**How it showed.** A refund of 400 was recorded with no id, and its notice `re_1` stood in for it. A request for `re_1` under a new key got 201, and moved another 400, with no exception.
+
+**Cause.** The request took the notice for itself, so the first request lost its pair and counted again. That was meant, for a caller who had made two refunds, but nothing tells that caller from one who records one refund twice.
+
+**Fix.** From cluster version 5, a request for a refund that the payment's charge has reported is refused if it would move money. If there really are two refunds, the second notice moves it.
+
+**Tests.** `NoticeOrderTest.norCanOneThatStandsInForARequestWithNoId`. `norCanItAtVersion4` is expected to fail. One story demanded the second payment in that order, and now has both notices.
+
+**Cost.** A new rule, so it waits for `finalize`.

@@ -1,0 +1,40 @@
+package org.payledger.ledger.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Parcel;
+import org.payledger.ledger.protocol.Query;
+import org.payledger.ledger.protocol.Reply;
+
+/** Carries out one shard's walk over its past from before cluster version 5. It may die at any step. */
+record Backfiller(Gateway gateway, int shard) {
+    private static final int SINCE_VERSION = 5;
+
+    /** Does one page, and completes with whether there was one. */
+    CompletableFuture<Boolean> step() {
+        if (gateway.clusterVersion() < SINCE_VERSION) return completedFuture(false);
+        return gateway.calls.read(shard, new Query.Backfill()).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Backfill page)) return completedFuture(false);
+            var byOwner = page.uses().stream().collect(
+                    Collectors.groupingBy(use -> gateway.calls.shardOf(use.slot()), TreeMap::new, Collectors.toList()));
+            return Futures.all(List.copyOf(byOwner.values()), this::remember)
+                    .thenCompose(_ -> Futures.all(page.notices(),
+                            again -> gateway.notices.deliver(again.payment(), again.notice(), Errands.ALWAYS)))
+                    .thenCompose(_ -> gateway.calls.write(shard, new Command.StepBackfill(page.from(), page.to())))
+                    .thenApply(_ -> true);
+        });
+    }
+
+    private CompletableFuture<Boolean> remember(List<Parcel.OfUse> uses) {
+        return Futures.loop(uses, left -> gateway.calls
+                .atOwner(left.getFirst().slot(), owner -> gateway.calls.write(owner, new Command.Remember(left)))
+                .thenApply(reply -> Optional.of(((Reply.Parcels) reply).parcels()).filter(rest -> !rest.isEmpty())
+                        .map(rest -> rest.stream().map(Parcel.OfUse.class::cast).toList())));
+    }
+}

@@ -1,0 +1,147 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.model.ShardStatus;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.RuleVersion;
+
+/** Once it is finalized, a ledger treats what it did before version 5 as that version would have. */
+final class BackfillTest extends LedgerScript {
+    private static final Fact REFUND = new Fact(Fact.Type.REFUND_SUCCEEDED, "r", 40);
+
+    private final String key = keyOn(1);
+    private String ann = "";
+    private String shop = "";
+
+    @ParameterizedTest
+    @CsvSource({"V0_4, 0, 33", "V0_4, 33, 0", "V0_4, 400, 400", "V0_3, 0, 33", "V0_3, 20, 13"})
+    void aFirstUseBeforeVersion5IsKnownToo(RuleVersion first, int daysBefore, int daysAfter) {
+        open(first);
+        pay(key);
+        sweepAfter(daysBefore * DAY);
+        finalizeUpgrade();
+        sweepAfter(daysAfter * DAY);
+        pay(key);
+        assertIsOnlyListed();
+    }
+
+    @Test
+    @ExpectedToFail(value = "release 0.3.0 kept no trace of an expired key", withExceptions = AssertionError.class)
+    void soIsOneThatExpiredUnderAnOlderRelease() {
+        aFirstUseBeforeVersion5IsKnownToo(RuleVersion.V0_3, 100, 0);
+    }
+
+    @Test
+    void soAreTwoUsesBeforeIt() {
+        open(RuleVersion.V0_4);
+        pay(key);
+        sweepAfter(33 * DAY);
+        pay(key);
+        finalizeUpgrade();
+        assertIsOnlyListed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 14, 21, 31})
+    void aKeyThatWasUsedOnceStillTakesItsRefund(int days) {
+        open(RuleVersion.V0_4);
+        sweepAfter((40 + days) * DAY);
+        pay(key);
+        sweepAfter(days * DAY);
+        finalizeUpgrade();
+        assertThat(refund(key)).isEqualTo(Delivery.APPLIED);
+        assertThat(openAnomalies()).isEmpty();
+    }
+
+    @Test
+    void everyPageReachesItsKeysOwnersThoughSlotsMoveAndShardsRestart() {
+        open(RuleVersion.V0_4);
+        List<String> keys = IntStream.range(0, 5000).mapToObj(i -> "order-" + i).toList();
+        world.await(Futures.all(keys, each -> gateway.submit(each, payment(ann, shop, 1, 0))));
+        world.pass(33 * DAY);
+        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+        world.follow(RuleVersion.LATEST);
+        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+        assertThat(world.await(gateway.status(0)).recordsToBackfill()).isGreaterThan(5000);
+
+        HoldingPort port = new HoldingPort(world.newPort());
+        CompletableFuture<Runnable> copied = port.hold(1, Command.Pack.class::isInstance);
+        var move = new Gateway(port, LedgerRules.defaults(1), () -> SlotMap.even(4)).moveSlots(SlotMap.SLOTS / 4,
+                SlotMap.SLOTS / 2, 3);
+        Runnable goOn = world.await(copied);
+        while (Objects.requireNonNull(world.await(gateway.status(0)).recordsToBackfill()) > 5000)
+            world.await(new Backfiller(gateway, 0).step());
+        goOn.run();
+        world.await(move);
+        IntStream.range(0, 4).forEach(world::restart);
+        finalizeUpgrade();
+        assertThat(world.await(Futures.all(keys, each -> gateway.notifyByKey(each, REFUND))))
+                .containsOnly(Delivery.UNKNOWN_PAYMENT);
+    }
+
+    /** The first story is under version 4, and the second after the upgrade. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ask amount=300; unrefund charge=c amount=300; fail charge=c; succeed charge=d | succeed charge=d | 1000
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c | succeed charge=d | 1000
+            ask id=x amount=300; unrefund charge=c amount=300 | fail charge=c; succeed charge=d | 1000
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c; refund charge=d id=y amount=300 for=a \
+            | succeed charge=d | 700
+            ask id=a amount=300; refund charge=c amount=300 for=a; fail charge=c; succeed charge=d | succeed charge=d | 700
+            """)
+    void refundsEndWithWhatTheProcessorKept(String before, String after, long merchant) {
+        OneShard ledger = new OneShard();
+        ledger.version = RuleVersion.V0_4;
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, before);
+        ledger.version = RuleVersion.LATEST;
+        ledger.sweepAfter(0);
+        Story.playAll(ledger, payment, after);
+        assertThat(ledger.balance("shop")).isEqualTo(merchant);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    private void open(RuleVersion version) {
+        world.follow(version);
+        ann = customer(0, 10_000);
+        shop = merchant(2);
+        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+    }
+
+    private void finalizeUpgrade() {
+        world.follow(RuleVersion.LATEST);
+        sweepAfter(0);
+        assertThat(world.await(gateway.statuses())).extracting(ShardStatus::recordsToBackfill).containsOnlyNulls();
+    }
+
+    private void pay(String under) {
+        var outcome = submit(under, payment(ann, shop, 100, 0));
+        assertThat(outcome.replayed()).isFalse();
+        world.await(gateway.notify(value(outcome).id(), Fact.SUCCEEDED));
+    }
+
+    private Delivery refund(String under) {
+        return world.await(gateway.notifyByKey(under, REFUND));
+    }
+
+    private void assertIsOnlyListed() {
+        assertThat(refund(key)).isEqualTo(Delivery.UNKNOWN_PAYMENT);
+        assertThat(balance(shop)).isEqualTo(200);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+    }
+}
