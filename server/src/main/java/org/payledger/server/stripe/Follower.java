@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
-import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.api.Notification;
 import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
@@ -24,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
         ConnectedAccounts connected, Envelope event) {
     private static final int ATTEMPTS = 20;
+    private static final int FIRST_VERSION_THAT_ENDS_REQUESTS = 5;
 
     Result follow(Sighting sighting) {
         boolean agrees = true;
@@ -133,7 +133,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     private List<String> complaints(ChargeFile file) {
         return new Complaints(ignoreUnnamed, () -> Recollection.requests(new Naming(ledger, file).view()),
-                ledger.gateway().clusterVersion() < RuleVersion.V0_5.number()).of(file);
+                ledger.gateway().clusterVersion() < FIRST_VERSION_THAT_ENDS_REQUESTS).of(file);
     }
 
     private Result deliver(ChargeFile file, Naming naming, List<Notice> notices) {
