@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.cluster.ClusterMap;
@@ -35,9 +36,12 @@ public final class CutRoutes {
     }
 
     private final Cuts cuts;
+    private final IntConsumer awaited;
     private final IntFunction<@Nullable ShardHost> hosts;
 
-    public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts) {
+    /** @param awaited is told of a shard whose time has yet to pass a cut's */
+    public CutRoutes(Cuts cuts, IntFunction<@Nullable ShardHost> hosts, IntConsumer awaited) {
+        this.awaited = awaited;
         this.cuts = cuts;
         this.hosts = hosts;
     }
@@ -58,8 +62,10 @@ public final class CutRoutes {
         ShardHost host = hosts.apply(shard);
         if (host == null) throw new Problem(404, "not_found", "this node has no replica of shard " + shard);
         String id = Cuts.idOf(shard, timeMicros);
-        return cuts.request(host, timeMicros)
-                .thenCompose(ready -> offLoop(() -> Response.of(200, new CutState(id, ready ? manifestOf(id) : null))));
+        return cuts.request(host, timeMicros).thenCompose(ready -> {
+            if (!ready) awaited.accept(shard);
+            return offLoop(() -> Response.of(200, new CutState(id, ready ? manifestOf(id) : null)));
+        });
     }
 
     private String manifestOf(String id) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Divides the active nodes into cells, changing the old cells as little as it can. A cell has a core that could hold a
@@ -34,6 +35,13 @@ final class Cells {
     boolean fits(Member node, Collection<Member> others) {
         return others.stream().noneMatch(other -> other.id() == node.id())
                 && others.stream().filter(node::sharesZoneWith).count() < perZone;
+    }
+
+    /** Whether it also leaves the shard enough places to reach every zone of its cell. */
+    boolean fits(Member node, Collection<Member> others, List<Member> cell) {
+        return fits(node, others) && (perZone == 1
+                || usable(Stream.concat(others.stream(), Stream.of(node)).toList(), 1) + replicas - others.size()
+                        - 1 >= Math.min(replicas, usable(cell, 1)));
     }
 
     /** How many nodes' worth of load a cell can take. Its scarcest zone may have to hold some of every shard. */

@@ -273,15 +273,13 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
 
     /**
      * This map as the next version, in which drained nodes have been removed. A removed node whose old replica has been forced
-     * is drained again.
+     * is drained again, even if its address has been given to a node that was then lost.
      */
     ClusterMap published() {
         Set<Integer> involved = placements.stream().flatMap(Placement::involved).collect(Collectors.toSet());
         List<Member> next = members.stream().map(member -> switch (member.state()) {
             case DRAINING -> involved.contains(member.id()) ? member : member.with(State.REMOVED);
-            case REMOVED -> involved.contains(member.id()) && !hasAddressOf(member)
-                    ? member.with(State.DRAINING)
-                    : member;
+            case REMOVED -> involved.contains(member.id()) ? member.with(State.DRAINING) : member;
             case JOINING, ACTIVE, DEAD -> member;
         }).toList();
         return new ClusterMap(format, cluster, version + 1, replicas, rules, genesis, slots, moving, next, placements);

@@ -28,6 +28,7 @@ final class Founding {
     private final ClusterContext node;
     private final Hosts hosts;
     private final IntConsumer open;
+    private final FoundersFate fate;
     private final BitSet opened = new BitSet();
     /** The latest map at some time in this process's life. No earlier process opened a shard that it had not founded. */
     private @Nullable CompletableFuture<ClusterMap> early;
@@ -40,6 +41,7 @@ final class Founding {
         this.node = node;
         this.hosts = hosts;
         this.open = open;
+        fate = new FoundersFate(node.register().gateway);
         askedNanos = node.loop().nanoTime();
     }
 
@@ -59,7 +61,7 @@ final class Founding {
     CompletableFuture<Boolean> advance(ClusterMap map) {
         CompletableFuture<?> named = withFounders(map).equals(map) ? DONE : node.register().change(this::withFounders);
         // An emptied disk brings back an old map, in which a shard that now holds money may be new.
-        return named.thenCompose(_ -> knownToAll(map))
+        return named.thenCompose(_ -> dismissFounders(map)).thenCompose(_ -> knownToAll(map))
                 .thenCompose(shards -> shards.isEmpty()
                         ? DONE
                         : node.register().latest().thenCompose(latest -> found(shards, latest)))
@@ -98,12 +100,32 @@ final class Founding {
 
     private CompletableFuture<Void> found(List<Integer> shards, ClusterMap latest) {
         return CompletableFuture.allOf(toFound(latest).stream().filter(shards::contains)
-                .map(shard -> hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard))
-                        .thenRunAsync(() -> open.accept(shard), node.loop()))
+                .map(shard -> fate.start(latest, shard).thenCompose(may -> may
+                        ? hosts.found(shard, latest.holdersOf(shard), isFirstTime(shard))
+                                .thenRunAsync(() -> open.accept(shard), node.loop())
+                        : DONE))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Founders cannot change until their shard has a leader, so none is named while one of them is silent. */
+    /** A shard that is meant for this node now, and whose founders were drained before they started it, is named anew. */
+    private CompletableFuture<Void> dismissFounders(ClusterMap map) {
+        return CompletableFuture.allOf(IntStream.range(0, map.placements().size())
+                .filter(shard -> map.placements().get(shard).goal().contains(node.self())
+                        && FoundersFate.mayBeDismissed(map, shard))
+                .mapToObj(shard -> node.register().latest().thenCompose(latest -> dismissFounders(latest, shard)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> dismissFounders(ClusterMap map, int shard) {
+        if (!FoundersFate.mayBeDismissed(map, shard)) return DONE;
+        return fate.dismiss(map, shard).thenCompose(dismissed -> dismissed
+                ? node.register().change(latest -> latest.holdersOf(shard).equals(map.holdersOf(shard))
+                        ? latest.with(shard, new Placement(List.of(), null, latest.placements().get(shard).goal()))
+                        : latest).thenCompose(_ -> DONE)
+                : DONE);
+    }
+
+    /** Founders can hardly change until their shard has a leader, so none is named while one of them is silent. */
     private ClusterMap withFounders(ClusterMap map) {
         ClusterMap next = map;
         for (int shard : unfounded(map)) {

@@ -54,6 +54,11 @@ public final class HeapRoom {
         return next;
     }
 
+    /** The nodes that the next map gives more replicas. */
+    static List<Integer> burdened(ClusterMap map, ClusterMap next) {
+        return next.active().stream().map(Member::id).filter(node -> planned(next, node) > planned(map, node)).toList();
+    }
+
     private static int planned(ClusterMap map, int node) {
         return (int) map.placements().stream().filter(shard -> shard.goal().contains(node)).count();
     }

@@ -36,7 +36,7 @@ public record Member(int id, String url, Address peer, String zone, State state,
         return List.of(http(), peer);
     }
 
-    boolean listensAt(Address address) {
+    public boolean listensAt(Address address) {
         return addresses().stream()
                 .anyMatch(own -> own.port() == address.port() && own.host().equalsIgnoreCase(address.host()));
     }

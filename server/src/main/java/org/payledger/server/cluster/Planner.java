@@ -99,7 +99,7 @@ final class Planner {
         for (int shard : cell.shards()) {
             for (int node : old(shard).goal()) {
                 Member member = map.member(node);
-                if (cell.nodes().contains(member) && zones.fits(member, goals.get(shard)))
+                if (cell.nodes().contains(member) && zones.fits(member, goals.get(shard), cell.nodes()))
                     place(goals.get(shard), member);
             }
         }
@@ -144,7 +144,7 @@ final class Planner {
     }
 
     private Member leastLoaded(Cell cell, List<Member> others) {
-        return cell.nodes().stream().filter(node -> zones.fits(node, others))
+        return cell.nodes().stream().filter(node -> zones.fits(node, others, cell.nodes()))
                 .min(comparingInt(node -> replicasOn[node.id()]))
                 .orElseThrow();
     }

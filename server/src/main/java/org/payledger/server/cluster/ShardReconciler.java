@@ -197,9 +197,28 @@ final class ShardReconciler {
                     && node.gossip().takeSilence(other, node.rebuildAfter())) {
                 LOG.warn("Node {} has been silent for {} s, so its replicas will be rebuilt elsewhere if there is room",
                         other, node.rebuildAfter().toSeconds());
-                return node.register().change(latest -> latest.dead(other));
+                return giveUp(other, map);
             }
         }
         return DONE;
+    }
+
+    private CompletableFuture<List<NodeReport>> reportsOf(List<Integer> nodes) {
+        List<CompletableFuture<Optional<NodeReport>>> asked = nodes.stream().map(node.gossip()::askReport).toList();
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> asked.stream().flatMap(report -> report.join().stream()).toList());
+    }
+
+    /** A node that ran out of memory over the copies would take its own replicas down too. */
+    private CompletableFuture<?> giveUp(int silent, ClusterMap map) {
+        return loop.offload(Loop.Workers.BACKGROUND, () -> HeapRoom.burdened(map, map.dead(silent)))
+                .thenCompose(this::reportsOf).thenCompose(reports -> node.register().change(latest -> {
+                    try {
+                        return HeapRoom.checked(latest, latest.dead(silent), reports);
+                    } catch (IllegalArgumentException noRoom) {
+                        LOG.warn("The replicas of node {} are not rebuilt: {}", silent, noRoom.getMessage());
+                        return latest;
+                    }
+                }));
     }
 }

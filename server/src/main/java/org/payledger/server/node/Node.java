@@ -189,6 +189,12 @@ public final class Node {
         return first != null && first.leads();
     }
 
+    /** Brings shard 0's time to a shard that has no slots yet, and so no janitor to move its own. A failure is ignored. */
+    public void tellTimeIfIdle(int shard) {
+        if (shard >= maps.current().slotsAfterMove().shards())
+            background.call(gateway -> gateway.tick(0).thenCompose(_ -> gateway.tick(shard)));
+    }
+
     /** Whether callers should be sent here. */
     public boolean isHealthy() {
         // A leader has a majority, even if a forced quorum has left it no other node to hear from.

@@ -201,7 +201,7 @@ public final class Server implements AutoCloseable {
                     cuts.sweep();
                     return cuts;
                 })));
-        new CutRoutes(cuts, node.hosts()::get).addTo(routes);
+        new CutRoutes(cuts, node.hosts()::get, node::tellTimeIfIdle).addTo(routes);
         Console.addTo(routes);
         return routes;
     }

@@ -73,6 +73,17 @@ class PlannerTest {
     }
 
     @Test
+    void fiveReplicasUseAllOfFourZones() {
+        for (int nodes = 5; nodes <= 40; nodes++) {
+            ClusterMap map = founded(nodes, 4, 2 * nodes, 5);
+            assertSound(map, 4);
+            assertThat(map.placements()).as("on %d nodes", nodes).allMatch(shard -> zonesOf(map, shard) == 4);
+        }
+        ClusterMap grown = joined(founded(6, 3, 12, 5), "zone-3", null);
+        assertThat(grown.placements()).allMatch(shard -> zonesOf(grown, shard) == 4);
+    }
+
+    @Test
     void copiesOnlyWhatAReplacedNodeHeld() {
         ClusterMap map = joined(founded(12, 3, 12, 3), "zone-1", 4);
         assertThat(copies(map)).isEqualTo(3);
@@ -102,18 +113,19 @@ class PlannerTest {
         assertThatThrownBy(() -> map.draining(1)).hasMessageContaining("fewer than 3");
     }
 
-    @Test
-    void staysSoundThroughRandomChanges() {
+    @ParameterizedTest
+    @CsvSource({"3", "5"})
+    void staysSoundThroughRandomChanges(int replicas) {
         for (int seed = 0; seed < 100; seed++) {
             var random = new Random(seed);
             int zones = random.nextBoolean() ? 0 : 3 + random.nextInt(2);
-            ClusterMap map = founded(3 + random.nextInt(10), zones, 1 + random.nextInt(12), 3);
+            ClusterMap map = founded(replicas + random.nextInt(10), zones, 1 + random.nextInt(12), replicas);
             for (int change = 0; change < 20; change++) {
                 int node = random.nextInt(map.members().size());
                 map = switch (random.nextInt(5)) {
                     case 0 -> joined(map, zones == 0 ? "" : "zone-" + random.nextInt(zones), null);
-                    case 1 -> map.active().size() > 3 ? map.dead(node) : map;
-                    case 2 -> map.active().size() > 3 ? map.draining(node) : map;
+                    case 1 -> map.active().size() > replicas ? map.dead(node) : map;
+                    case 2 -> map.active().size() > replicas ? map.draining(node) : map;
                     case 3 -> map.withShards(map.placements().size() + random.nextInt(4));
                     default -> map.started(node);
                 };

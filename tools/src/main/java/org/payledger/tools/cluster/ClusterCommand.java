@@ -183,15 +183,20 @@ public final class ClusterCommand {
     private ClusterMap record(ClusterOptions cluster, JsonNode answer) {
         ClusterMap map = MapAnswers.parse(answer);
         try {
-            new OperatorsMap(new ClusterDirectory(cluster.directory())).record(map);
-        } catch (IOException e) {
-            if (!warned) {
-                spec.commandLine().getErr().println("Cannot keep " + OperatorsMap.FILE_NAME + " up to date (" + e
-                        + "). A forced quorum needs it, so put that right and run `payledger cluster wait`.");
-            }
-            warned = true;
+            if (!new OperatorsMap(new ClusterDirectory(cluster.directory())).record(map, cluster.urls()))
+                warnOfMap("this command was not given the directory of the cluster's cluster.json");
+        } catch (IOException | CommandFailure e) {
+            warnOfMap(e.toString());
         }
         return map;
+    }
+
+    private void warnOfMap(String why) {
+        if (!warned) {
+            spec.commandLine().getErr().println("Cannot keep " + OperatorsMap.FILE_NAME + " up to date (" + why
+                    + "). A forced quorum needs it, so put that right and run `payledger cluster wait --dir D`.");
+        }
+        warned = true;
     }
 
     private static JsonNode statusOf(LedgerClient client) {

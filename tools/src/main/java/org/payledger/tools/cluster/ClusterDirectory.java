@@ -1,8 +1,10 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
@@ -126,8 +128,7 @@ public record ClusterDirectory(Path root) {
             for (int shard = 0; shard < map.placements().size(); shard++)
                 draft.found(map, shard, seed);
             Disk.syncTree(draft.root);
-            for (Path file : Disk.list(draft.root))
-                Files.move(file, root.resolve(file.getFileName()));
+            adopt(draft);
         } finally {
             Disk.deleteTree(draft.root);
         }
@@ -136,6 +137,26 @@ public record ClusterDirectory(Path root) {
         ConfigFiles.write(accessFile(), access);
         Disk.syncParents(root);
         return map;
+    }
+
+    /**
+     * Moves a draft's files here. The first node's directory goes first: no rename replaces a directory that holds something, so
+     * of two commands that write here at once, one alone gets any further.
+     */
+    private void adopt(ClusterDirectory draft) throws IOException {
+        for (Path file : Disk.list(draft.root)) {
+            if (Files.exists(root.resolve(file.getFileName())) && nodes().isEmpty())
+                throw new CommandFailure(root + " already has a file named " + file.getFileName());
+        }
+        try {
+            Files.move(draft.node(0).root(), node(0).root(), StandardCopyOption.ATOMIC_MOVE);
+        } catch (FileSystemException e) {
+            if (nodes().isEmpty()) throw e;
+            throw new CommandFailure(
+                    "another command has meanwhile written a cluster in " + root + ", and this one wrote nothing");
+        }
+        for (Path file : Disk.list(draft.root))
+            Files.move(file, root.resolve(file.getFileName()));
     }
 
     /** A command that was killed leaves its draft, which after a restore is as large as the ledger. No node has run on it. */
@@ -185,7 +206,7 @@ public record ClusterDirectory(Path root) {
 
     /** Makes {@code cluster.json} list the nodes of a map. */
     void publishUrls(ClusterMap map) throws IOException {
-        publish(map.present().stream().map(Member::url).toList());
+        publish(map.present().stream().map(Member::url).distinct().toList());
     }
 
     /** Makes {@code cluster.json} list one more node. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ForceOrder;
+import org.payledger.net.Address;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
@@ -107,7 +108,10 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
 
     @Override
     public List<Integer> gone() throws InterruptedException {
-        return gone(map.members().stream().filter(member -> member.id() != node).toList(),
+        // A node that was given this one's address cannot be running, and this one would answer in its place.
+        Address own = map.member(node).peer();
+        return gone(map.members().stream().filter(member -> member.id() != node)
+                .map(member -> member.listensAt(own) ? member.with(Member.State.REMOVED) : member).toList(),
                 forcedBefore.keySet().stream().flatMap(shard -> map.holdersOf(shard).stream()).toList(), named);
     }
 

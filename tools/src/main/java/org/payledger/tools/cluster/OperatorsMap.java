@@ -1,6 +1,7 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,11 +33,21 @@ record OperatorsMap(ClusterDirectory directory) {
         return new OperatorsMap(new ClusterDirectory(node.root().resolveSibling(""))).latestOf(own.cluster());
     }
 
-    /** Keeps a map, unless this is not its cluster's directory or the one that is kept is as late. */
-    void record(ClusterMap map) throws IOException {
+    /**
+     * Keeps a map, unless the one that is kept is as late. Returns false if this is not its cluster's directory.
+     *
+     * @param urls where the map came from
+     */
+    boolean record(ClusterMap map, List<URI> urls) throws IOException {
         Optional<ClusterMap> kept = kept().filter(old -> old.cluster().equals(map.cluster()));
-        if (kept.isPresent() ? kept.get().version() < map.version() : latestOf(map.cluster()).isPresent())
-            ConfigFiles.write(file(), map);
+        if (kept.isEmpty() && latestOf(map.cluster()).isEmpty() && !lists(urls)) return false;
+        if (kept.isEmpty() || kept.get().version() < map.version()) ConfigFiles.write(file(), map);
+        return true;
+    }
+
+    private boolean lists(List<URI> urls) throws IOException {
+        return directory.holdsCluster()
+                && directory.access().urls().containsAll(urls.stream().map(URI::toString).toList());
     }
 
     /** The nodes' directories count too, since earlier releases kept no other record. */

@@ -34,6 +34,7 @@ import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
 import org.payledger.storage.files.Disk;
+import org.payledger.tools.cli.MapAnswers;
 import org.payledger.tools.cluster.LocalCluster;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
@@ -155,6 +156,25 @@ class BackupTest {
         Path ofKilledRestore = Files.createDirectories(root.resolve("new/.draft-" + ended.pid() + "-1/node-0"));
         assertThat(restore(vault().root()).status()).isZero();
         assertThat(ofKilledRestore.getParent()).doesNotExist();
+        try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
+            LedgerClient ledger = restored.client().build();
+            assertThat(balances(ledger, ledger.snapshot().asOf())).containsEntry("ann", BigInteger.valueOf(700));
+        }
+    }
+
+    @Test
+    void norDoShardsThatRunAndHaveNoSlotsYet() throws Exception {
+        try (TestCluster old = TestCluster.start(root.resolve("old"), 3, 1)) {
+            LedgerClient ledger = old.client().build();
+            ledger.createAccount(NewAccount.customer("ann", "USD", 700)).join().orThrow();
+            ledger.post("/v1/cluster/shards", Map.of("count", 12));
+            while (MapAnswers.parse(ledger.get("/v1/cluster")).slotsAfterMove().shards() == 1)
+                Thread.sleep(10);
+            // The next leader of shard 0 gives no shard its first slots while a node is down.
+            old.nodes().kill(MapAnswers.parse(ledger.get("/v1/cluster")).preferredLeaderOf(0));
+            backUp(old);
+        }
+        assertThat(restore(vault().root()).status()).isZero();
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             LedgerClient ledger = restored.client().build();
             assertThat(balances(ledger, ledger.snapshot().asOf())).containsEntry("ann", BigInteger.valueOf(700));

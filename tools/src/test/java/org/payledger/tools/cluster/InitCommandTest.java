@@ -1,6 +1,7 @@
 package org.payledger.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,18 @@ class InitCommandTest {
                 dir.resolve("node-2/node.key"))) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret))).isEqualTo("rw-------");
         }
+    }
+
+    @Test
+    void ofTwoCommandsThatWriteOneDirectoryTheSlowerSaysSoAndLeavesNothing() throws IOException {
+        var cluster = new ClusterDirectory(dir);
+        assertThatThrownBy(() -> cluster.found(LedgerOptions.withShards(1).newMap(1, 1),
+                List.of(Site.parse("z.example")), new ClusterDirectory.Security(true, null), "", (_, into) -> {
+                    assertThat(init(dir, MACHINES).status()).isZero();
+                    Files.writeString(into.resolve("state"), "");
+                })).hasMessageContaining("another command has meanwhile written a cluster");
+        assertThat(cluster.access().urls()).hasSize(3);
+        assertThat(dir).isDirectoryNotContaining("glob:**/.draft*");
     }
 
     @Test

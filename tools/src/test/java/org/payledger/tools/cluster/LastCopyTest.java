@@ -2,6 +2,7 @@ package org.payledger.tools.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,20 +29,13 @@ class LastCopyTest {
     @Test
     void itNeedsTheOperatorsMapAndThenServes() throws Exception {
         int port = LocalCluster.freePorts(8);
-        Path root = dir.resolve("cluster");
-        assertThat(TestCluster.command("init", "--dir", root.toString(), "127.0.0.1:" + port, "127.0.0.1:" + (port + 2),
-                "127.0.0.1:" + (port + 4)).status()).isZero();
-        try (var cluster = TestCluster.start(root)) {
+        try (var cluster = startThreeNodes(port)) {
             LocalCluster nodes = cluster.nodes();
+            Path root = nodes.root();
             var shoppers = new Shoppers(cluster.client().build());
             shoppers.awaitProgress();
             shoppers.stop();
-            // This reads every replica, so node 2 has every payment.
-            cluster.run("verify");
-            nodes.kill(2);
-            cluster.run("cluster", "replace", "2", "127.0.0.1:" + (port + 6));
-            nodes.start(3);
-            cluster.run("cluster", "wait");
+            replaceNodeTwoWhileItIsDown(cluster, port);
             LedgerClient survivor = LedgerClient
                     .builder(List.of(URI.create("http://127.0.0.1:" + (port + 4))), nodes.apiKey())
                     .timeout(Duration.ofMinutes(1)).build();
@@ -66,6 +60,38 @@ class LastCopyTest {
             assertThat(MapAnswers.parse(survivor.get("/v1/cluster")).present()).map(Member::id).containsExactly(0, 1, 2,
                     3);
         }
+    }
+
+    @Test
+    void itServesThoughItsAddressWasGivenToANodeThatIsLostToo() throws Exception {
+        int port = LocalCluster.freePorts(8);
+        try (var cluster = startThreeNodes(port)) {
+            LocalCluster nodes = cluster.nodes();
+            replaceNodeTwoWhileItIsDown(cluster, port);
+            cluster.run("cluster", "add", "127.0.0.1:" + (port + 4));
+            List.of(0, 1, 3).forEach(nodes::kill);
+            cluster.restartUntilItListens(2);
+
+            TestCluster.Run forced = force(nodes);
+            assertThat(forced.status()).as(forced.err()).isZero();
+            cluster.awaitStatus(status -> status.path("shards").path(0).path("leader").asInt(-1) == 2);
+        }
+    }
+
+    private TestCluster startThreeNodes(int port) throws IOException, InterruptedException {
+        Path root = dir.resolve("cluster");
+        assertThat(TestCluster.command("init", "--dir", root.toString(), "127.0.0.1:" + port, "127.0.0.1:" + (port + 2),
+                "127.0.0.1:" + (port + 4)).status()).isZero();
+        return TestCluster.start(root);
+    }
+
+    private static void replaceNodeTwoWhileItIsDown(TestCluster cluster, int port) throws Exception {
+        // This reads every replica, so node 2 has every payment.
+        cluster.run("verify");
+        cluster.nodes().kill(2);
+        cluster.run("cluster", "replace", "2", "127.0.0.1:" + (port + 6));
+        cluster.nodes().start(3);
+        cluster.run("cluster", "wait");
     }
 
     private static TestCluster.Run force(LocalCluster nodes, String... more) {

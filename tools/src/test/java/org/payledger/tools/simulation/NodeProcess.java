@@ -32,6 +32,7 @@ import org.payledger.server.cluster.NodeReport;
 import org.payledger.server.config.ConfigFiles;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.config.Tuning;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.host.ShardHost;
 import org.payledger.server.http.Lane;
 import org.payledger.server.http.SimulatedLane;
@@ -61,6 +62,8 @@ final class NodeProcess {
     final Machine machine;
     final SimulatedProcess process;
     final Cuts cuts;
+    /** How many replicas it says that its heap can hold. */
+    int replicaRoom = Integer.MAX_VALUE;
 
     private final Maps maps;
     private final Map<Gateway, Map<Lane, SimulatedLane>> lanes = new HashMap<>();
@@ -143,8 +146,9 @@ final class NodeProcess {
     }
 
     NodeReport report() {
-        return node().complete(new NodeReport(id, Node.VERSION, isHealthy(), node().clock().dateMicros(), 0, 0, 0,
-                node().replicas(), new AuditStatus(0, List.of()), List.of()));
+        return node().complete(new NodeReport(id, Node.VERSION, ClusterVersions.THIS_RELEASE, isHealthy(),
+                node().clock().dateMicros(), 0, 0, 0, node().replicas(), new AuditStatus(0, List.of()), List.of(), null,
+                0L, 0L, null, replicaRoom));
     }
 
     boolean isHealthy() {

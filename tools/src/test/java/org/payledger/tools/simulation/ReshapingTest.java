@@ -125,17 +125,51 @@ final class ReshapingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a shard's leader changes its nodes", withExceptions = AssertionError.class)
     void aNewShardThatLostAllItsFoundersStartsOnOtherNodes() {
         try (var script = new Script(1)) {
             loseEveryFounder(script);
             script.start(2);
-            for (int lost = 3; lost < 6; lost++) {
-                int node = lost;
-                script.change(0, map -> map.draining(node));
-            }
+            drainTheFounders(script);
+            script.awaitWell();
+            script.start(3, 4, 5);
+            script.runFor(20);
+            assertThat(script.cluster.leadersOf(1)).hasSize(1).isSubsetOf(0, 1, 2);
+            assertThat(script.cluster.map().holdersOf(1)).containsExactlyInAnyOrder(0, 1, 2);
+        }
+    }
+
+    @Test
+    void foundersThatHaveStartedAreWaitedForThoughTheMapDoesNotShowIt() {
+        try (var script = new Script(1)) {
+            loseEveryFounderOnceStarted(script);
+            script.runFor(20);
+            assertThat(script.cluster.map().holdersOf(1)).containsExactlyInAnyOrder(3, 4, 5);
+            script.start(3, 4, 5);
             script.awaitWell();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "they may only be cut off", withExceptions = AssertionError.class)
+    void aNewShardThatHadStartedAndLostAllItsFoundersStartsOnOtherNodes() {
+        try (var script = new Script(1)) {
+            loseEveryFounderOnceStarted(script);
+            script.awaitWell();
+        }
+    }
+
+    private static void loseEveryFounderOnceStarted(Script script) {
+        script.addACell();
+        script.awaitWell();
+        script.change(0, map -> map.withShards(2));
+        script.cluster.demand("its first leader", () -> !script.cluster.leadersOf(1).isEmpty());
+        script.kill(3, 4, 5);
+        drainTheFounders(script);
+        assertThat(script.cluster.map().isFounding(1)).isTrue();
+    }
+
+    private static void drainTheFounders(Script script) {
+        List.of(3, 4, 5).forEach(node -> script.change(0, map -> map.draining(node)));
     }
 
     private static void loseEveryFounder(Script script) {
@@ -146,6 +180,23 @@ final class ReshapingTest {
         script.change(0, map -> map.withShards(2));
         script.cluster.demand("its founders", () -> script.cluster.map().isFounding(1));
         script.kill(3, 4, 5);
+    }
+
+    @Test
+    void aSilentNodesReplicaIsRebuiltOnlyWhereTheHeapHasRoomForIt() {
+        try (var script = new Script(1)) {
+            script.add(0, 3, null);
+            script.awaitWell();
+            int silence = (int) Plan.calm().rebuildAfter().toSeconds() + 10;
+            script.node(3).replicaRoom = 0;
+            script.kill(2);
+            script.runFor(silence);
+            assertThat(script.cluster.map().holdersOf(0)).containsExactlyInAnyOrder(0, 1, 2);
+
+            script.node(3).replicaRoom = 1;
+            script.runFor(silence);
+            assertThat(script.cluster.map().holdersOf(0)).containsExactlyInAnyOrder(0, 1, 3);
+        }
     }
 
     @Test

@@ -1,0 +1,13 @@
+# The slower of two restores into one directory failed obscurely
+
+**Found by** a tester, a model.
+
+**How it showed.** It ended with the bare name of a file that already existed.
+
+**Cause.** Each command looked for a cluster only before it began, and then moved its files into place in the order of their names.
+
+**Fix.** The first node's directory is moved first, by a rename that only one command can win. The other says what happened, and deletes its draft. The same holds for `init`.
+
+**Test.** `InitCommandTest.ofTwoCommandsThatWriteOneDirectoryTheSlowerSaysSoAndLeavesNothing`.
+
+**Cost.** None.

@@ -1,0 +1,59 @@
+package org.payledger.server.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.server.host.ClusterVersions;
+import org.payledger.server.routing.BackgroundGateway;
+
+/**
+ * Decides whether a new shard's founders start it, or are dismissed so that others may. Silence does not show that they never
+ * started, and two groups must never share a shard's number. So both sides ask a register on shard 0 first.
+ */
+record FoundersFate(BackgroundGateway gateway) {
+    private static final Codec<Fate> CODEC = Codec.of(Fate.class);
+
+    /** Nothing changes once some founder that was not dismissed has started. */
+    private record Fate(List<Integer> dismissed, boolean started) {}
+
+    /**
+     * Whether the operator has given up all of a shard's founders, and the register has the word of any that started. A node
+     * of 0.4.0 starts without asking, and a forced quorum on shard 0 may have lost the answer.
+     */
+    static boolean mayBeDismissed(ClusterMap map, int shard) {
+        return map.clusterVersion() > ClusterVersions.FIRST && map.version() < ClusterMap.leastVersionAfter(1)
+                && map.isFounding(shard)
+                && map.holdersOf(shard).stream().allMatch(node -> map.member(node).state() == Member.State.DRAINING);
+    }
+
+    /** Completes with whether the founders that a map names may start. */
+    CompletableFuture<Boolean> start(ClusterMap map, int shard) {
+        List<Integer> founders = map.holdersOf(shard);
+        return change(map, shard, fate -> new Fate(fate.dismissed, !fate.dismissed.containsAll(founders)))
+                .thenApply(fate -> !fate.dismissed.containsAll(founders));
+    }
+
+    /** Completes with whether none of them has started, or ever will. */
+    CompletableFuture<Boolean> dismiss(ClusterMap map, int shard) {
+        List<Integer> founders = map.holdersOf(shard);
+        return change(map, shard,
+                fate -> new Fate(Stream.concat(fate.dismissed.stream(), founders.stream()).distinct().toList(), false))
+                .thenApply(fate -> fate.dismissed.containsAll(founders));
+    }
+
+    private CompletableFuture<Fate> change(ClusterMap map, int shard, UnaryOperator<Fate> change) {
+        String name = "founders/" + map.cluster() + "/" + shard;
+        return gateway.call(ledger -> ledger.register(name)).thenCompose(read -> {
+            Fate fate = read.version() == 0 ? new Fate(List.of(), false) : CODEC.decode(read.value());
+            Fate next = fate.started ? fate : change.apply(fate);
+            return next.equals(fate)
+                    ? completedFuture(fate)
+                    : gateway.call(ledger -> ledger.compareAndSet(name, read.version(), CODEC.encode(next)))
+                            .thenCompose(_ -> change(map, shard, change));
+        });
+    }
+}
