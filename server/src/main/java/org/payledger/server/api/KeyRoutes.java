@@ -40,9 +40,9 @@ final class KeyRoutes {
         });
         routes.post("/v1/api_keys", Permission.ADMIN, this::create);
         routes.delete("/v1/api_keys/{id}", Permission.ADMIN, request -> keys
-                .revoke(request.gateway(), actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
+                .revoke(actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
         routes.post("/v1/api_keys/{id}/enable", Permission.ADMIN, request -> keys
-                .turnOn(request.gateway(), actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
+                .turnOn(actorOf(request), request.parameter()).thenApply(KeyRoutes::answer));
     }
 
     private static String actorOf(Request request) {
@@ -62,7 +62,7 @@ final class KeyRoutes {
         String secret = body.has("secret") ? body.string("secret") : Secrets.newApiKey();
         if (!Secrets.looksLikeApiKey(secret)) throw body.invalid("secret", "must be plk_ and 48 random hex digits");
         ApiKey key = new ApiKey(Secrets.hash(secret), name, permission, TimeUnit.MILLISECONDS.toMicros(clock.millis()));
-        return keys.add(request.gateway(), actorOf(request), key).thenApply(
+        return keys.add(actorOf(request), key).thenApply(
                 kept -> Response.json(201, json -> write(json, kept, secret)).withHeader("Cache-Control", "no-store"));
     }
 

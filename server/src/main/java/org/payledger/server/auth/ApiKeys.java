@@ -61,6 +61,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private final KeyCluster cluster;
     private final Revocations revocations;
     private final SpareKeys spares;
+    private final SharedEdits<KeyTable> edits;
     /** What the shards' lists and earlier copies have named, which the copy may not show yet. */
     private final Set<Long> revoked = ConcurrentHashMap.newKeySet();
     /** The revocations that are being made sure of for the keys themselves. */
@@ -81,7 +82,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         this.cache = new KeyCache(cacheFile, loop);
         this.loop = loop;
         this.gateway = gateway;
-        spares = new SpareKeys(cluster);
+        edits = new SharedEdits<>(loop, gateway, REGISTER, KeyTable::of, KeyTable::encode);
+        spares = new SpareKeys(loop, gateway, cluster);
         revocations = new Revocations(loop, gateway, cluster, root, spares, this::noteRevoked,
                 () -> copy.table().retired().stream().map(ApiKey::number).toList(), this::renew);
         cache.load().ifPresent(register -> copy = copyOf(register));
@@ -174,24 +176,24 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
      *
      * @param actor the secret of the admin key that asks, here and in the other changes
      */
-    public CompletableFuture<Listed> add(Gateway caller, String actor, ApiKey key) {
-        return change(caller, actor, table -> table.with(key, root)).thenApply(written -> listed(written, key.id()))
+    public CompletableFuture<Listed> add(String actor, ApiKey key) {
+        return change(actor, table -> table.with(key, root)).thenApply(written -> listed(written, key.id()))
                 .thenCompose(added -> added.on && key.isAdmin()
-                        ? spares.keep(caller, added.key).thenApply(_ -> added)
+                        ? spares.keep(added.key).thenApply(_ -> added)
                         : CompletableFuture.completedFuture(added));
     }
 
-    public CompletableFuture<Listed> turnOn(Gateway caller, String actor, String id) {
-        return change(caller, actor, table -> table.turningOn(
+    public CompletableFuture<Listed> turnOn(String actor, String id) {
+        return change(actor, table -> table.turningOn(
                 table.find(id, root).filter(table.live(root)::contains).orElseThrow(ApiKeys::notFound)))
                 .thenApply(written -> listed(written, id));
     }
 
     /** Completes once no node accepts the key. Doing it again gives the same answer. */
-    public CompletableFuture<Listed> revoke(Gateway caller, String actor, String id) {
-        return change(caller, actor, table -> table.without(listed(table, id).key, root))
+    public CompletableFuture<Listed> revoke(String actor, String id) {
+        return change(actor, table -> table.without(listed(table, id).key, root))
                 .thenApply(written -> listed(written, id))
-                .thenCompose(gone -> bind(caller, gone.key).thenApply(_ -> gone));
+                .thenCompose(gone -> bind(gone.key).thenApply(_ -> gone));
     }
 
     @Override
@@ -204,7 +206,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
             CompletableFuture<Boolean> repeat = repeats.compute(hash,
                     (_, running) -> running != null && !running.isDone()
                             ? running
-                            : CompletableFuture.completedFuture(own).thenComposeAsync(gone -> bind(gateway, gone),
+                            : CompletableFuture.completedFuture(own).thenComposeAsync(this::bind,
                                     loop));
             return repeat.thenApply(_ -> {
                 throw Problem.unauthorized(REVOKED + EVERYWHERE);
@@ -212,8 +214,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         });
     }
 
-    private CompletableFuture<Boolean> bind(Gateway caller, ApiKey key) {
-        return revocations.publish(caller, key).thenCompose(
+    private CompletableFuture<Boolean> bind(ApiKey key) {
+        return revocations.publish(key).thenCompose(
                 _ -> key.hash().equals(root.hash())
                         ? confirmRootRevocation()
                         : CompletableFuture.completedFuture(true));
@@ -243,24 +245,16 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         return new Problem(404, "api_key_not_found", "no live API key has this id");
     }
 
-    /**
-     * The actor is judged by the very table that is replaced, so a key that has been revoked changes nothing. The edit
-     * must be idempotent, since a write that seems to have lost a race may have been delivered twice.
-     */
-    private CompletableFuture<KeyTable> change(Gateway caller, String actor, UnaryOperator<KeyTable> edit) {
+    /** The actor is judged by the very table that is edited, so a key that has been revoked changes nothing. */
+    private CompletableFuture<KeyTable> change(String actor, UnaryOperator<KeyTable> edit) {
         Copy before = copy;
-        return caller.register(REGISTER).thenCompose(read -> {
-            KeyTable table = KeyTable.of(adopt(read, before));
+        String actorsHash = Secrets.hash(actor);
+        return edits.apply(0, table -> {
             KeyTable edited = edit.apply(table);
-            if (edited.equals(table)) return CompletableFuture.completedFuture(table);
-            if (table.working(root).stream().map(ApiKey::hash).noneMatch(Secrets.hash(actor)::equals))
+            if (!edited.equals(table) && table.working(root).stream().map(ApiKey::hash).noneMatch(actorsHash::equals))
                 throw Problem.unauthorized(REVOKED);
-            Copy held = copy;
-            return caller.compareAndSet(REGISTER, read.version(), edited.encode())
-                    .thenCompose(written -> written.isPresent()
-                            ? CompletableFuture.completedFuture(KeyTable.of(adopt(written.get(), held)))
-                            : change(caller, actor, edit));
-        });
+            return edited;
+        }).thenApply(register -> KeyTable.of(adopt(register, before)));
     }
 
     private void poll() {

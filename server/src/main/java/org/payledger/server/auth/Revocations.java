@@ -72,6 +72,7 @@ final class Revocations {
     private final KeyCluster cluster;
     private final ApiKey root;
     private final SpareKeys spares;
+    private final SharedEdits<List<Long>> edits;
     private final Consumer<List<Long>> onRead;
     private final Supplier<List<Long>> latest;
     private final Supplier<CompletableFuture<?>> renewKeys;
@@ -104,6 +105,7 @@ final class Revocations {
         this.cluster = cluster;
         this.root = root;
         this.spares = spares;
+        edits = new SharedEdits<>(loop, gateway, REGISTER, Listed::in, numbers -> CODEC.encode(new Listed(numbers)));
         this.onRead = onRead;
         this.latest = latest;
     }
@@ -114,12 +116,12 @@ final class Revocations {
     }
 
     /** Completes once no node accepts the key in a request that begins later. */
-    CompletableFuture<Boolean> publish(Gateway caller, ApiKey key) {
-        int shards = caller.shards();
+    CompletableFuture<Boolean> publish(ApiKey key) {
+        int shards = gateway.shards();
         Set<Integer> missing = new ConcurrentSkipListSet<>(IntStream.range(0, shards).boxed().toList());
         var recorded = new CompletableFuture<Boolean>();
         CompletableFuture.allOf(IntStream.range(0, shards)
-                .mapToObj(shard -> add(caller, shard, List.of(key.number())).thenRun(() -> {
+                .mapToObj(shard -> add(shard, List.of(key.number())).thenRun(() -> {
                     missing.remove(shard);
                     if (!givesLease(missing, shards)) recorded.complete(true);
                 })).toArray(CompletableFuture[]::new))
@@ -127,7 +129,7 @@ final class Revocations {
         // Other nodes may have heard of new shards first, and founded their lists without this key.
         return recorded.thenCompose(_ -> cluster.renewMap()).thenComposeAsync(_ -> gateway.shards() == shards
                 ? loop.after(MILLISECONDS.toNanos(LEASE_MILLIS)).thenApply(_ -> true)
-                : publish(gateway, key), loop);
+                : publish(key), loop);
     }
 
     /** A node that has long been cut off goes by the number of shards that the ledger had then. */
@@ -143,15 +145,10 @@ final class Revocations {
                 + " works there until that heals or their nodes are stopped. Send this again to be sure");
     }
 
-    private static CompletableFuture<Boolean> add(Gateway caller, int shard, List<Long> numbers) {
-        return caller.register(shard, REGISTER).thenCompose(read -> {
-            List<Long> listed = Listed.in(read);
-            if (Set.copyOf(listed).containsAll(numbers)) return CompletableFuture.completedFuture(true);
-            Listed longer = new Listed(
-                    Stream.concat(numbers.stream(), listed.stream()).distinct().limit(LONGEST_LIST).toList());
-            return caller.compareAndSet(shard, REGISTER, read.version(), CODEC.encode(longer))
-                    .thenCompose(_ -> add(caller, shard, numbers));
-        });
+    private CompletableFuture<?> add(int shard, List<Long> numbers) {
+        return edits.apply(shard, listed -> Set.copyOf(listed).containsAll(numbers)
+                ? listed
+                : Stream.concat(numbers.stream(), listed.stream()).distinct().limit(LONGEST_LIST).toList());
     }
 
     private boolean isWithin(Moment moment, long millis) {
@@ -232,7 +229,7 @@ final class Revocations {
         if (others.remove(Integer.valueOf(shard))) others.addFirst(shard);
         List<Long> known = latest.get();
         // If this fails, a later read of the list tries again.
-        if (!Set.copyOf(listed).containsAll(known)) add(gateway, shard, known);
+        if (!Set.copyOf(listed).containsAll(known)) add(shard, known);
         read.answered.add(shard);
         if (read.number <= lastAnswered || (shard != 0 && read.answered.size() < read.quorum)) return;
         lastAnswered = read.number;
@@ -243,8 +240,8 @@ final class Revocations {
 
     /** If this fails, a later read of the list tries again. */
     private void found(int shard) {
-        review().thenCompose(_ -> spares.handTo(gateway, shard)).thenCompose(_ -> listOf(0))
-                .thenCompose(first -> add(gateway, shard,
+        review().thenCompose(_ -> spares.handTo(shard)).thenCompose(_ -> listOf(0))
+                .thenCompose(first -> add(shard,
                         Stream.concat(Stream.of(FOUNDED), first.numbers.stream()).limit(LONGEST_LIST).toList()));
     }
 
@@ -270,11 +267,11 @@ final class Revocations {
         List<ApiKey> admins = new ArrayList<>();
         return CompletableFuture.allOf(Stream.concat(others.stream(), IntStream.range(1, shards).boxed()).distinct()
                 .limit(LISTS_PER_RECOVERY)
-                .map(shard -> listOf(shard).thenAcceptBoth(spares.on(gateway, shard), (list, kept) -> {
+                .map(shard -> listOf(shard).thenAcceptBoth(spares.on(shard), (list, kept) -> {
                     if (list.forcedQuorums == 0 && list.founded) whole.add(list.numbers);
                     admins.addAll(kept);
                 }).exceptionally(_ -> null)).toArray(CompletableFuture[]::new))
-                .thenCompose(_ -> add(gateway, 0,
+                .thenCompose(_ -> add(0,
                         whole.stream().flatMap(List::stream).distinct().limit(LONGEST_LIST).toList()))
                 .thenCompose(_ -> whole.size() >= quorum(shards)
                         ? regain(admins, whole)

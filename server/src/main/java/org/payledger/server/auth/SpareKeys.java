@@ -1,9 +1,8 @@
 package org.payledger.server.auth;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
@@ -25,39 +24,40 @@ final class SpareKeys {
         }
     }
 
+    private final Gateway gateway;
     private final String register;
+    private final SharedEdits<List<ApiKey>> edits;
 
     /** A restored ledger has another secret, so it takes back no key of its backup, which may have been revoked since. */
-    SpareKeys(KeyCluster cluster) {
+    SpareKeys(Executor loop, Gateway gateway, KeyCluster cluster) {
+        this.gateway = gateway;
         register = "admin_api_keys/" + ApiKey.idOf(Secrets.hash(cluster.voucherFor("admin_api_keys")));
+        edits = new SharedEdits<>(loop, gateway, register, Kept::in, keys -> CODEC.encode(new Kept(keys)));
     }
 
     /** Copies a key that the table has to every shard that answers. Never fails. */
-    CompletableFuture<Void> keep(Gateway caller, ApiKey key) {
-        return CompletableFuture.allOf(IntStream.range(1, caller.shards())
-                .mapToObj(shard -> keep(caller, shard, List.of(key)).exceptionally(_ -> false))
+    CompletableFuture<Void> keep(ApiKey key) {
+        return CompletableFuture.allOf(IntStream.range(1, gateway.shards())
+                .mapToObj(shard -> keep(shard, List.of(key)).exceptionally(_ -> false))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Copies the admin keys that work to a shard that has been added. */
-    CompletableFuture<Boolean> handTo(Gateway gateway, int shard) {
+    CompletableFuture<Boolean> handTo(int shard) {
         return gateway.register(KeyTable.REGISTER).thenApply(KeyTable::of)
-                .thenCompose(table -> keep(gateway, shard, table.created().reversed().stream()
+                .thenCompose(table -> keep(shard, table.created().reversed().stream()
                         .filter(key -> key.isAdmin() && table.isOn(key)).limit(MOST_KEYS)
                         .toList()));
     }
 
-    CompletableFuture<List<ApiKey>> on(Gateway gateway, int shard) {
+    CompletableFuture<List<ApiKey>> on(int shard) {
         return gateway.register(shard, register).thenApply(Kept::in);
     }
 
-    private CompletableFuture<Boolean> keep(Gateway caller, int shard, List<ApiKey> keys) {
-        return caller.register(shard, register).thenCompose(read -> {
-            List<ApiKey> kept = Kept.in(read);
-            if (kept.containsAll(keys)) return completedFuture(true);
-            var more = new Kept(Stream.concat(keys.stream(), kept.stream()).distinct().limit(MOST_KEYS).toList());
-            return caller.compareAndSet(shard, register, read.version(), CODEC.encode(more))
-                    .thenCompose(_ -> keep(caller, shard, keys));
-        });
+    private CompletableFuture<Boolean> keep(int shard, List<ApiKey> keys) {
+        return edits.apply(shard, kept -> kept.containsAll(keys)
+                ? kept
+                : Stream.concat(keys.stream(), kept.stream()).distinct().limit(MOST_KEYS).toList())
+                .thenApply(_ -> true);
     }
 }

@@ -173,9 +173,9 @@ final class KeyHolders {
         if (created == KEYS) return;
         String secret = secret(++created);
         var key = new ApiKey(Secrets.hash(secret), "holder", Permission.ADMIN, 1);
-        insist(new CreateApiKey(secret, "admin"), node -> node.keys.add(node.gateway, ROOT, key),
+        insist(new CreateApiKey(secret, "admin"), node -> node.keys.add(ROOT, key),
                 () -> later(1000, () -> insist(new RevokeApiKey(key.id(), secret),
-                        node -> node.keys.revoke(node.gateway, ROOT, key.id()), () -> {
+                        node -> node.keys.revoke(ROOT, key.id()), () -> {
                             revoked++;
                             if (nodes.stream().anyMatch(node -> !node.unreachable.isEmpty()))
                                 ledger.diary().reached.add(Rare.REVOKED_DURING_A_PARTITION);
