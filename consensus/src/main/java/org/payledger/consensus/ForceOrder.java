@@ -17,15 +17,26 @@ import org.payledger.ledger.codec.Since;
  *        as soon as it has heard from the others
  * @param map the cluster as the operator last knew it, for {@link Roster#learn}. A replica that was down or cut off cannot know
  *        what it has missed, so without this it obeys only if its peers can be {@linkplain Roster#confirmPeers confirmed}
+ * @param silent those that are gone and were not seen to have stopped, so that they may only be paused
  */
 public record ForceOrder(List<Integer> gone, boolean unused,
         @Since(value = 5, ignorable = true) @Nullable Long watchedMillis,
-        @Since(value = 5, ignorable = true) @Nullable String map) {
+        @Since(value = 5, ignorable = true) @Nullable String map,
+        @Since(value = 5, ignorable = true) @Nullable List<Integer> silent) {
     /** A node that was stopped before this time began, and starts after it, is too late to be sure. */
     public static final Duration WATCH = Duration.of(Witness.MAX_AGE_MICROS * 21 / 20, ChronoUnit.MICROS);
 
     public ForceOrder {
         gone = List.copyOf(gone);
+    }
+
+    /** An order all of whose gone nodes have been seen to have stopped. */
+    public ForceOrder(List<Integer> gone, boolean unused, @Nullable Long watchedMillis, @Nullable String map) {
+        this(gone, unused, watchedMillis, map, null);
+    }
+
+    public boolean namesSilentNodes() {
+        return silent != null && !silent.isEmpty();
     }
 
     public boolean isWatched() {

@@ -23,9 +23,17 @@ public interface Roster {
      */
     CompletableFuture<?> confirmPeers();
 
-    /** Whether an order to force a quorum must hear even from nodes that are known to have no part in the group. */
-    default boolean needsEveryNode() {
+    /**
+     * Whether the cluster still goes by the rules of 0.4.0, which have no defence against a node that wakes from a pause. An
+     * order to force a quorum must then hear even from nodes that are known to have no part in the group.
+     */
+    default boolean isUnfinalized() {
         return false;
+    }
+
+    /** Completes once this node durably goes by this release's rules. It then takes the cluster to them. */
+    default CompletableFuture<?> finalizeUpgrade() {
+        return CompletableFuture.completedFuture(null);
     }
 
     /**

@@ -198,7 +198,7 @@ final class ForcedQuorum {
             if (settled || !open.awaited.add(node)) continue;
             Claims.put(site, run, node, terms).whenComplete((verdict, _) -> {
                 open.awaited.remove(node);
-                if (verdict != null && notice == open && !decided) hear(open, node, verdict, binding);
+                if (verdict != null && notice == open && !decided) hear(open, run, node, verdict, binding);
             });
         }
     }
@@ -239,16 +239,28 @@ final class ForcedQuorum {
 
     /** The nodes that have to agree. Only one that is known to have no part in the group may stay silent. */
     private List<Integer> needed(Notice open, Run<?> run) {
-        List<Integer> mayHold = open.peersConfirmed && !site.roster().needsEveryNode()
+        List<Integer> mayHold = open.peersConfirmed && !site.roster().isUnfinalized()
                 ? Claims.peers(site, run)
                 : Claims.jury(site, run);
         return Claims.audience(site, run).stream()
                 .filter(node -> open.running.contains(node) || (mayHold.contains(node) && !open.isGone(node))).toList();
     }
 
-    private void hear(Notice open, int node, Verdict verdict, boolean binding) {
+    /**
+     * Whether the old rules could not mend this loss. They cannot stop a node that is only paused, or find every key that a
+     * release before 0.3.0 paid, which a log with no hashes may lack.
+     */
+    private boolean mustFinalize(Notice open, Run<?> run) {
+        Position last = run.raft.log().last();
+        return site.roster().isUnfinalized()
+                && (open.order.namesSilentNodes() || (last.hash() == 0 && !last.isFounding()));
+    }
+
+    private void hear(Notice open, Run<?> run, int node, Verdict verdict, boolean binding) {
         open.running.add(node);
         String objection = verdict.objection();
+        if (objection == null && verdict.grounds() == null && mustFinalize(open, run))
+            objection = "runs 0.4.0, and this order has to finalize the upgrade. Upgrade that node, or stop it";
         if (objection != null) {
             decline("node " + node + " " + objection);
             return;
@@ -265,8 +277,8 @@ final class ForcedQuorum {
         CompletableFuture<Position> check = open.lastKept;
         Position end = run.raft.log().last();
         if (check != null && check.isCompletedExceptionally()) {
-            open.obstacle = "it cannot tell whether its last entries were paid again on a later shard, since "
-                    + check.exceptionNow().getMessage() + ". Start or force the later shards too";
+            open.obstacle = check.exceptionNow().getMessage()
+                    + ". It must first check its last entries with the later shards, so start or force those too";
             refusal = "its order to force a quorum waits: " + open.obstacle;
             open.lastKept = null;
             open.askAt = now + site.timing().timeout();
@@ -275,6 +287,11 @@ final class ForcedQuorum {
         if (check == null || !end.equals(open.checkedEnd)) {
             if (open.obstacle != null && now < open.askAt) return null;
             check = run.tail.lastToKeep();
+            if (mustFinalize(open, run)) {
+                check = check.thenComposeAsync(kept -> notice == open
+                        ? site.roster().finalizeUpgrade().thenApply(_ -> kept)
+                        : Jobs.refusal("the order has been given up"), site.loop());
+            }
             open.lastKept = check;
             open.checkedEnd = end;
         }

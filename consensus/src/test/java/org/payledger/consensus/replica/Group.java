@@ -85,6 +85,17 @@ final class Group {
         public CompletableFuture<?> learn(String map) {
             return learning;
         }
+
+        @Override
+        public boolean isUnfinalized() {
+            return unfinalized;
+        }
+
+        @Override
+        public CompletableFuture<?> finalizeUpgrade() {
+            unfinalized = false;
+            return CompletableFuture.completedFuture(true);
+        }
     }
 
     static final int NUMBER = 7;
@@ -96,6 +107,7 @@ final class Group {
     final Simulation simulation;
     final Scheduler scheduler;
     final SplittableRandom random;
+    boolean unfinalized;
     /** The nodes that are meant to hold the group. */
     final List<Integer> hint = new ArrayList<>();
     /** The cluster's other nodes. */

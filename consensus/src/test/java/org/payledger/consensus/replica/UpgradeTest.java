@@ -63,6 +63,18 @@ class UpgradeTest {
         assertThat(Disk.list(group.data(1).resolve("set-aside"))).hasSize(1);
     }
 
+    @Test
+    void forcingALogThatNoLaterReleaseHasWrittenFinalizes() throws IOException {
+        founder(0, 2).lines(2, "a", "b", "c").write();
+        group.unfinalized = true;
+        group.hint.addAll(FOUNDERS);
+        group.start(0);
+        group.assertNoLeader();
+        group.order(0);
+        group.awaitAgreement();
+        assertThat(group.unfinalized).isFalse();
+    }
+
     /** The lines that every node has, also after all of them have lost power. */
     private List<String> linesAfterStarting(int... nodes) {
         IntStream.of(nodes).forEach(group.hint::add);

@@ -95,9 +95,17 @@ final class Reclaimer {
         /** A shard's clock is past the claim of every result that it has, so that is where the search can end. */
         private CompletableFuture<Boolean> fetch(int other) {
             if (searched.get(other)) return completedFuture(true);
-            return calls.write(other, new Command.Fence(wide)).thenCompose(_ -> {
+            return fence(other).thenCompose(_ -> {
                 long until = calls.clock();
                 return Futures.loop(cursors.getOrDefault(other, new byte[0]), cursor -> page(other, until, cursor));
+            });
+        }
+
+        /** A shard that has yet to reach this one's cluster version has no password, and its fence would let a paused node by. */
+        private CompletableFuture<?> fence(int other) {
+            CompletableFuture<Reply> fenced = calls.write(other, new Command.Fence(wide));
+            return open.id() == null ? fenced : fenced.thenCompose(_ -> calls.doubts(other)).thenAccept(state -> {
+                if (state.password() == null) throw Unavailable.whileMending(shard);
             });
         }
 

@@ -8,6 +8,8 @@ public record KeyHash(int slot, Digest digest) {
     /** The {@link #prefix} of a transaction that has no key, or that a release before 0.4.0 made. */
     public static final long NO_PREFIX = 0;
 
+    /** Stands for the slot of a key whose claim was rebuilt from a result that does not tell its tag. */
+    public static final int UNKNOWN_SLOT = SlotMap.SLOTS;
     private static final int SLOT_BITS = Integer.numberOfTrailingZeros(SlotMap.SLOTS);
 
     /** A key that starts <code>{account}</code> takes that account's slot, and so needs only one shard. */

@@ -155,7 +155,7 @@ public final class FrameCheck {
     private static void parcel(Parcel parcel) {
         switch (parcel) {
             case Parcel.OfClaim(KeyHash key, Claim claim) -> {
-                key(key);
+                if (key.slot() != KeyHash.UNKNOWN_SLOT) key(key);
                 shard(claim.shard());
                 time(claim.time());
             }

@@ -73,7 +73,10 @@ final class ImpliedClaims {
             IntStream tags = position < firstWithPrefix
                     ? recorded.entries().stream().map(Entry::account).mapToInt(SlotMap::slotOf)
                     : IntStream.empty();
-            IntStream.concat(IntStream.of(slot), tags).distinct().filter(query.doubt()::covers)
+            boolean mayHaveAnyTag = position < firstWithPrefix && row.value() instanceof KeyResult.Posted
+                    && query.doubt().id() != null;
+            IntStream.concat(IntStream.concat(IntStream.of(slot), tags).distinct().filter(query.doubt()::covers),
+                    mayHaveAnyTag ? IntStream.of(KeyHash.UNKNOWN_SLOT) : IntStream.empty())
                     .forEach(each -> claims.add(new Parcel.OfClaim(new KeyHash(each, key), new Claim(
                             Fingerprints.of(sha256, orderOf(recorded, key, time)), territory.shard, time))));
         }

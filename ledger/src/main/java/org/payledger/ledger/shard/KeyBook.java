@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Encoder;
+import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Claim;
@@ -13,9 +14,14 @@ import org.payledger.ledger.store.Table;
 /**
  * Claims and results: the two records that make a keyed request happen once. They share a {@link ClaimRow} where they
  * are made together.
+ *
+ * <p>A result from before 0.3.0 does not tell its key's tag. If a forced quorum may have lost its claim, that is kept under
+ * {@link KeyHash#UNKNOWN_SLOT}, where every tagged key is looked for. Such claims go along with every move.
  */
 final class KeyBook {
     private static final int POSTED = Codec.tagOf(KeyResult.Posted.class);
+    /** Its claim bears the time when the last claim of an unknown slot was rebuilt. */
+    private static final KeyHash REBUILT = new KeyHash(KeyHash.UNKNOWN_SLOT, new Digest(0, 0));
 
     final Rows<ClaimRow> claims;
 
@@ -25,6 +31,7 @@ final class KeyBook {
     private final Territory territory;
     private final byte[] claimRow = new byte[RowKeys.KEY_BYTES];
     private final byte[] resultRow = new byte[RowKeys.RESULT_BYTES];
+    private long rebuiltAt;
 
     KeyBook(Store store, LedgerRules rules, Header header, Territory territory) {
         this.territory = territory;
@@ -32,6 +39,8 @@ final class KeyBook {
         results = new Rows<>(store, Table.RESULTS, KeyResult.class);
         this.rules = rules;
         this.header = header;
+        ClaimRow rebuilt = header.follows(RuleVersion.V0_5) ? claims.get(RowKeys.key(REBUILT)) : null;
+        rebuiltAt = rebuilt == null ? 0 : rebuilt.claim().time();
     }
 
     /** Whether a claim of this time, or its result, may have left the store. Such rows count as gone either way. */
@@ -52,8 +61,23 @@ final class KeyBook {
         return header.ageing.leastSince(claimTime, header.clock) > rules.windowMicros();
     }
 
+    boolean hasClaimsOfUnknownSlots() {
+        return rebuiltAt != 0 && !forgotten(rebuiltAt);
+    }
+
+    /** A rebuilt claim has a result, so only one that was made since then takes its place. */
     @Nullable
     Claim claim(byte[] key) {
+        Claim own = stored(key);
+        if (!hasClaimsOfUnknownSlots() || (own != null && own.time() > rebuiltAt)) return own;
+        KeyHash hash = RowKeys.keyOf(key);
+        Claim rebuilt = hash.slot() == KeyHash.untaggedSlot(hash.digest())
+                ? null
+                : stored(RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, hash.digest())));
+        return rebuilt == null ? own : rebuilt;
+    }
+
+    private @Nullable Claim stored(byte[] key) {
         ClaimRow row = claims.get(key);
         return row == null || forgotten(row.claim().time()) ? null : row.claim();
     }
@@ -81,12 +105,19 @@ final class KeyBook {
             results.put(RowKeys.result(old.claim().time(), key.digest()), new KeyResult.Posted(old.position()));
         }
         claims.put(RowKeys.key(key), new ClaimRow(claim, 0));
+        if (key.equals(REBUILT)) rebuiltAt = claim.time();
     }
 
     /** Takes a claim that was made elsewhere or before, unless the key has a later one. */
     void adopt(KeyHash key, Claim claim) {
-        Claim known = claim(RowKeys.key(key));
+        Claim known = stored(RowKeys.key(key));
         if (known == null || known.time() < claim.time()) replace(key, claim);
+    }
+
+    /** Takes a claim that was rebuilt under {@link KeyHash#UNKNOWN_SLOT}. */
+    void adoptRebuilt(KeyHash key, Claim claim) {
+        adopt(key, claim);
+        adopt(REBUILT, new Claim(REBUILT.digest(), territory.shard, header.clock));
     }
 
     /**
@@ -97,7 +128,7 @@ final class KeyBook {
      */
     boolean adoptExecuted(KeyHash key, Claim claim) {
         adopt(key, claim);
-        Claim known = claim(RowKeys.key(key));
+        Claim known = stored(RowKeys.key(key));
         boolean mayHaveExpired = header.ageing.leastSince(claim.time(), header.clock) > rules.keyLifeMicros()
                 - rules.windowMicros();
         if (known == null || known.equals(claim) || mayHaveExpired) return true;

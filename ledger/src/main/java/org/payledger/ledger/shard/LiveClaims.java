@@ -3,7 +3,7 @@ package org.payledger.ledger.shard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.payledger.ledger.protocol.Move;
+import java.util.function.IntPredicate;
 
 /**
  * Pages of the claims that a move takes along. Each store drops expired rows in its own time, so a page is measured in live
@@ -15,11 +15,11 @@ final class LiveClaims {
 
     private LiveClaims() {}
 
-    static Rows.Page<ClaimRow> page(KeyBook keys, Move move, byte[] cursor) {
+    static Rows.Page<ClaimRow> page(KeyBook keys, byte[] from, IntPredicate slots) {
         List<Rows.Row<ClaimRow>> live = new ArrayList<>();
-        byte[] next = cursor.length == 0 ? RowKeys.slot(move.from()) : cursor;
+        byte[] next = from;
         for (int read = 0; next.length > 0 && read < MOST_ROWS_PER_PAGE; read += CLAIMS_PER_PAGE) {
-            Rows.Page<ClaimRow> page = keys.claims.page(next, key -> move.covers(RowKeys.slotOf(key)), CLAIMS_PER_PAGE);
+            Rows.Page<ClaimRow> page = keys.claims.page(next, key -> slots.test(RowKeys.slotOf(key)), CLAIMS_PER_PAGE);
             for (Rows.Row<ClaimRow> row : page.rows()) {
                 if (!keys.forgotten(row.value().claim().time())) live.add(row);
                 if (live.size() == CLAIMS_PER_PAGE)

@@ -157,6 +157,10 @@ final class Moves {
 
     /** Takes a claim that a forced quorum lost. If its slot is leaving, it goes too. */
     boolean reclaim(KeyHash key, Claim claim) {
+        if (key.slot() == KeyHash.UNKNOWN_SLOT) {
+            keys.adoptRebuilt(key, claim);
+            return true;
+        }
         if (keys.claim(RowKeys.key(key)) == null) used(key.slot(), key.digest().high(), claim.time());
         boolean taken = keys.adoptExecuted(key, claim);
         if (header.follows(RuleVersion.V0_4)) claimed(key, claim);
@@ -167,18 +171,23 @@ final class Moves {
         if (move.equals(territory.leaving())) copiedAt = header.clock;
     }
 
-    /** The pages of the claims, and then those of the keys' uses. */
+    /** The pages of the claims, then those of unknown slots, and then those of the keys' uses. */
     Reply claims(Move move, byte[] cursor) {
         if (!move.equals(territory.leaving()) && !hasEnded(move)) return Reply.ABSENT;
         // A claim in doubt may yet give way to an earlier one, and the target would keep the later.
         if (lost.inDoubt() && move.equals(territory.leaving()) && territory.owns(move.from())) return Reply.LATER;
         noteCopying(move);
         if (KeyUses.isCursor(cursor)) return uses.page(move, cursor);
-        Rows.Page<ClaimRow> page = LiveClaims.page(keys, move, cursor);
+        boolean isUnknown = cursor.length > 0 && RowKeys.slotOf(cursor) == KeyHash.UNKNOWN_SLOT;
+        Rows.Page<ClaimRow> page = LiveClaims.page(keys, cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
+                isUnknown ? slot -> slot == KeyHash.UNKNOWN_SLOT : move::covers);
         List<Parcel> parcels = new ArrayList<>();
         if (cursor.length == 0) parcels.add(new Parcel.OfGaps(header.ageing.bequest(header.clock)));
         parcels.addAll(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value().claim())));
-        return new Reply.Parcels(parcels, page.isLast() ? uses.firstCursor(move) : page.next());
+        if (!page.isLast()) return new Reply.Parcels(parcels, page.next());
+        return new Reply.Parcels(parcels, !isUnknown && keys.hasClaimsOfUnknownSlots()
+                ? RowKeys.slot(KeyHash.UNKNOWN_SLOT)
+                : uses.firstCursor(move));
     }
 
     Reply formerHomes(Move move, byte[] cursor) {

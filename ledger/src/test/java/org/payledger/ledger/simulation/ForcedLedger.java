@@ -58,7 +58,7 @@ abstract class ForcedLedger {
         assertThat(loser.entries()).isGreaterThan(surviving);
         world.setDate(LOSER, 0);
         loser.loseAllBut(surviving);
-        mend();
+        mendBesideASilentNode();
         TransactionId paid = applied(key, payout);
         port.resume();
         assertThat(((Outcome.Applied<Recorded>) world.await(held)).value().id()).isEqualTo(paid);
@@ -74,7 +74,7 @@ abstract class ForcedLedger {
         var page = (Reply.Parcels) world.send(THIRD, new Command.Pack(back, new byte[0]));
         loser.loseAllBut(surviving);
         world.shards.get(THIRD).loseAllBut(0);
-        mend();
+        mendBesideASilentNode();
         applied(key, payment);
         world.send(LOSER, new Command.Unpack(back, page.parcels()));
         assertThat(balance(shop)).isEqualTo(100);
@@ -107,6 +107,16 @@ abstract class ForcedLedger {
         janitors().get(LOSER).run();
         world.pass(SECOND);
         assertThat(world.await(gateway.findByKey(key("unused")))).isEmpty();
+    }
+
+    /** The order takes its survivor to the latest rules. The other shards hear of that only after a while. */
+    void mendBesideASilentNode() {
+        world.shards.stream().filter(SimulatedShard::wasForced).forEach(shard -> shard.version = RuleVersion.LATEST);
+        mend();
+        boolean allHaveHeard = world.shards.stream().allMatch(shard -> shard.version == RuleVersion.LATEST);
+        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isEqualTo(allHaveHeard);
+        world.follow(RuleVersion.LATEST);
+        if (!allHaveHeard) mend();
     }
 
     void mend() {

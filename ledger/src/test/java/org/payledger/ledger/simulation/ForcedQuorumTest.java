@@ -3,7 +3,6 @@ package org.payledger.ledger.simulation;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say, and no key
@@ -87,11 +86,11 @@ final class ForcedQuorumTest {
         });
     }
 
-    /** A move's step from before a second loss costs an account its definition, so it is opened twice. */
+    /** Under the old rules, a move's step from before a second loss cost an account its definition in the last. */
     @Test
-    @ExpectedToFail(value = "version 4 has no fence against a paused node", withExceptions = AssertionError.class)
     void aPausedNodeDoesNoHarmAtVersion4() {
-        new LossStory(8_025_887, true).atVersion4().withPausedNode().run();
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(8_018_187, 8_025_887)),
+                seed -> new LossStory(seed, seed % 4 == 3).atVersion4().withPausedNode().withFinalizingOrders());
     }
 
     private static void play(LongStream seeds, LongFunction<LossStory> story) {

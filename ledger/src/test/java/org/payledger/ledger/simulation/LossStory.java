@@ -64,6 +64,7 @@ final class LossStory {
     boolean deposing;
     boolean checkingTails;
     boolean hasLost;
+    boolean finalizing;
     boolean clocksAhead;
     boolean restoring;
     boolean pausing;
@@ -110,6 +111,12 @@ final class LossStory {
     LossStory atVersion4() {
         finalizedThroughout = false;
         world.follow(RuleVersion.V0_4);
+        return this;
+    }
+
+    /** The orders take the cluster to the latest rules, as they do when a node is silent. */
+    LossStory withFinalizingOrders() {
+        finalizing = true;
         return this;
     }
 
@@ -316,8 +323,10 @@ final class LossStory {
             else
                 loser.loseAllBut(kept);
             if (checkingTails) checkTail(shard, kept);
+            if (finalizing) loser.version = RuleVersion.LATEST;
             loser.inform(janitors.get(shard));
         }
+        if (finalizing) world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
     }
 
     /** While no other shard has lost anything, every entry that was committed must be kept. */

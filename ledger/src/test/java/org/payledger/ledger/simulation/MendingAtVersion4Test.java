@@ -3,7 +3,6 @@ package org.payledger.ledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.RuleVersion;
 
@@ -23,13 +22,11 @@ final class MendingAtVersion4Test extends ForcedLedger {
     }
 
     @Test
-    @ExpectedToFail(value = "version 4 fences by time alone", withExceptions = AssertionError.class)
     void aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4() {
         holdBackAStepOfLaterClocks(RuleVersion.V0_4);
     }
 
     @Test
-    @ExpectedToFail(value = "version 4 does not fence a move's pages", withExceptions = AssertionError.class)
     void aHeldBackPageOfALostMoveReplacesNoHomeAtVersion4() {
         holdBackAPageOfAMove(RuleVersion.V0_4);
     }

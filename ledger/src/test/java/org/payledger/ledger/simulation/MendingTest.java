@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
@@ -227,9 +226,34 @@ final class MendingTest extends ForcedLedger {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells the slot of such a key", withExceptions = AssertionError.class)
     void aKeyThatHadAnotherTagBeforeResultsKeptTheirSlotsIsReplayed() {
         payUnderATagOfTheFirstReleases(account("basket", LOSER));
+    }
+
+    @Test
+    void soIsOneWhoseSlotMovesAfterTheMending() {
+        String tag = account("basket", LOSER);
+        TransactionId paid = loseAClaimOfTheFirstReleases(tag);
+        mend();
+        move(SlotMap.slotOf(tag), THIRD);
+        world.restart(THIRD);
+        assertThat(applied("{" + tag + "}order", payment).position()).isEqualTo(paid.position());
+        assertThat(applied("{" + tag + "}another", payment).position()).isNotEqualTo(paid.position());
+        assertThat(balance(shop)).isEqualTo(200);
+        world.pass(33 * 86_400 * SECOND);
+        applied("{" + tag + "}order", payment);
+        assertThat(balance(shop)).isEqualTo(300);
+    }
+
+    @Test
+    void andOneThatADeposedLeaderClaimedAgain() {
+        String tag = account("basket", LOSER);
+        open(RuleVersion.V0_2);
+        TransactionId paid = applied("{" + tag + "}order", payment);
+        loser.deposeAfter(surviving, SECOND, _ -> true);
+        world.follow(RuleVersion.LATEST);
+        mend();
+        assertThat(applied("{" + tag + "}order", payment).position()).isEqualTo(paid.position());
     }
 
     @ParameterizedTest
@@ -276,12 +300,16 @@ final class MendingTest extends ForcedLedger {
     }
 
     private void payUnderATagOfTheFirstReleases(String tag) {
+        TransactionId paid = loseAClaimOfTheFirstReleases(tag);
+        mend();
+        assertThat(applied("{" + tag + "}order", payment).position()).isEqualTo(paid.position());
+    }
+
+    private TransactionId loseAClaimOfTheFirstReleases(String tag) {
         open(RuleVersion.V0_2);
-        String tagged = "{" + tag + "}order";
-        TransactionId paid = applied(tagged, payment);
+        TransactionId paid = applied("{" + tag + "}order", payment);
         world.follow(RuleVersion.LATEST);
         loser.loseAllBut(surviving);
-        mend();
-        assertThat(applied(tagged, payment).position()).isEqualTo(paid.position());
+        return paid;
     }
 }

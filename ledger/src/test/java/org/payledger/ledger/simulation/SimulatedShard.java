@@ -159,6 +159,10 @@ final class SimulatedShard {
         forcedQuorums++;
     }
 
+    boolean wasForced() {
+        return forcedQuorums > 0;
+    }
+
     /** A new group starts from the present rows. */
     void restore() {
         restores.add(log.size());

@@ -59,7 +59,7 @@ final class KeyCheck {
                 next[0] = key;
                 return false;
             }
-            if (slots.shardOf(RowKeys.slotOf(key)) == shard) {
+            if (RowKeys.slotOf(key) == KeyHash.UNKNOWN_SLOT || slots.shardOf(RowKeys.slotOf(key)) == shard) {
                 Claim claim = ClaimRow.CODEC.decode(value).claim();
                 byShard.computeIfAbsent(claim.shard(), _ -> new ByteArrayOutputStream())
                         .writeBytes(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.host.ClusterVersions;
 
@@ -52,6 +53,14 @@ public final class Finalization {
         throw new IllegalArgumentException("every node must run a release that supports version " + version + ", but "
                 + String.join(", ", obstacles.stream().limit(NODES_NAMED).toList())
                 + (unnamed > 0 ? ", and " + unnamed + " more are not ready" : ""));
+    }
+
+    /** Takes the map to the version that this node goes by, if a forced quorum has put that ahead of it. */
+    public static CompletableFuture<?> catchUp(ClusterContext node) {
+        int version = node.maps().clusterVersion();
+        return version == node.map().clusterVersion() || node.maps().isRecovering()
+                ? Chore.DONE
+                : node.register().change(map -> map.atClusterVersion(Math.max(version, map.clusterVersion())));
     }
 
     /** A phrase for each node that is not known to support a version. */

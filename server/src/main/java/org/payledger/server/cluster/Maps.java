@@ -17,6 +17,7 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.ClusterVersions;
 import org.payledger.storage.DamagedStore;
 import org.payledger.storage.UnknownFormat;
+import org.payledger.storage.files.Disk;
 import org.payledger.storage.files.SealedFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,19 @@ public final class Maps {
                 LOG.warn("The saved cluster map is damaged, and will be fetched from a peer: {}", e.getMessage());
             }
         }
+        if (Files.exists(directory.finalized())) maps.raiseFromFirstVersion();
         return maps;
+    }
+
+    /** Goes by the next version from now on, ahead of the map. It blocks. */
+    public synchronized void leaveFirstVersion(NodeDirectory directory) throws IOException {
+        Disk.replace(directory.finalized(), new byte[0]);
+        raiseFromFirstVersion();
+        LOG.warn("An order to force a quorum finalizes the upgrade, since the earlier rules could not mend its loss");
+    }
+
+    private void raiseFromFirstVersion() {
+        clusterVersion.accumulateAndGet(ClusterVersions.FIRST + 1, Math::max);
     }
 
     /** Reads a map from a JSON file. */

@@ -66,6 +66,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("map");
     }
 
+    /** It exists once an order to force a quorum has taken this node beyond the first cluster version. */
+    public Path finalized() {
+        return data().resolve("finalized");
+    }
+
     public Path apiKeys() {
         return data().resolve("api-keys");
     }

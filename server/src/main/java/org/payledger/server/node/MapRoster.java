@@ -11,10 +11,11 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.ClusterVersions;
 
 /** Tells the replicas what the cluster's map says of its nodes. */
-record MapRoster(Maps maps, Supplier<ClusterContext> cluster, LongSupplier savedVersion) implements Roster {
+record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster, LongSupplier savedVersion) implements Roster {
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     @Override
@@ -38,10 +39,17 @@ record MapRoster(Maps maps, Supplier<ClusterContext> cluster, LongSupplier saved
         return cluster.get().register().latest();
     }
 
-    /** A silent node may be paused with a step in hand that rests on a lost entry, and version 4 has no password to stop that. */
     @Override
-    public boolean needsEveryNode() {
+    public boolean isUnfinalized() {
         return maps.clusterVersion() == ClusterVersions.FIRST;
+    }
+
+    @Override
+    public CompletableFuture<?> finalizeUpgrade() {
+        return cluster.get().loop().offload(Loop.Workers.URGENT, () -> {
+            maps.leaveFirstVersion(directory);
+            return true;
+        });
     }
 
     @Override

@@ -25,6 +25,7 @@ import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Finalization;
 import org.payledger.server.cluster.FullStopUpgrade;
 import org.payledger.server.cluster.Gossip;
 import org.payledger.server.cluster.LogTails;
@@ -94,7 +95,7 @@ public final class Node {
         var digests = new DigestExchange(network);
         hosts = new Hosts(environment.directory(),
                 Consensus.start(environment.consensus(), network, loops,
-                        new MapRoster(maps, this::cluster, this::savedMapVersion)),
+                        new MapRoster(maps, environment.directory(), this::cluster, this::savedMapVersion)),
                 environment.storage(), this::dateOfEntry,
                 maps::clusterVersion, loops, digests, environment.registry());
         digests.serve(hosts);
@@ -140,7 +141,9 @@ public final class Node {
                     () -> stopping ? Chore.DONE : strays.run());
             new Chore(loop, "recover the cluster map", Duration.ofMillis(100),
                     () -> stopping ? Chore.DONE : recovery.run(census));
-            if (maps.clusterVersion() == ClusterVersions.FIRST) {
+            if (maps.current().clusterVersion() == ClusterVersions.FIRST) {
+                new Chore(loop, "finalize the upgrade after a forced quorum", FullStopUpgrade.PERIOD,
+                        () -> stopping ? Chore.DONE : Finalization.catchUp(cluster));
                 new Chore(loop, "finalize the upgrade from 0.3.0", FullStopUpgrade.PERIOD,
                         () -> stopping ? Chore.DONE : upgrade.run(census));
             }

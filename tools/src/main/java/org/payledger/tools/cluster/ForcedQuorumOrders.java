@@ -21,6 +21,7 @@ import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.RollCall;
 import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.host.ClusterVersions;
 import org.payledger.server.process.PidFile;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.CommandFailure;
@@ -40,6 +41,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     private final List<Integer> named;
     /** How often each of the shards had been forced when the command began. */
     private final Map<Integer, Integer> forcedBefore = new TreeMap<>();
+    /** See {@link ForceOrder#silent}. It matters only at the first cluster version. */
+    private List<Integer> silent = List.of();
 
     private ForcedQuorumOrders(NodeDirectory directory, int node, ClusterMap map, @Nullable String operatorsMap,
             List<Integer> shards, List<Integer> named) throws IOException {
@@ -85,6 +88,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
         List<Integer> gone = orders.gone();
+        if (map.clusterVersion() == ClusterVersions.FIRST) orders.lookForSilent(gone, say);
         if (shards.contains(0)) say.accept(RescueKey.leaveWith(directory, mapFile));
         String pid = Long.toString(process.pid());
         Path note = directory.orderedPid();
@@ -106,6 +110,20 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json.");
     }
 
+    private void lookForSilent(List<Integer> gone, Consumer<String> say) throws InterruptedException {
+        silent = silent(gone.stream().map(map::member).toList());
+        if (!silent.isEmpty()) {
+            say.accept("The nodes " + silent + " may only be paused, and cluster version 4 has no defence against that."
+                    + " So this order also finalizes the upgrade, and every node that runs must have this release.");
+        }
+    }
+
+    /** Those whose machines say nothing. A node that has been removed may be one. */
+    static List<Integer> silent(List<Member> nodes) throws InterruptedException {
+        return Liveness.of(nodes).entrySet().stream().filter(seen -> seen.getValue() == Liveness.UNKNOWN)
+                .map(Map.Entry::getKey).toList();
+    }
+
     @Override
     public List<Integer> gone() throws InterruptedException {
         // A node that was given this one's address cannot be running, and this one would answer in its place.
@@ -122,7 +140,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
             int shard = before.getKey();
             if (Consensus.forcedQuorums(directory.consensus(), shard) > before.getValue()) continue;
             Consensus.forceQuorum(directory.consensus(), shard,
-                    new ForceOrder(gone, map.isFounding(shard), watched.toMillis(), operatorsMap));
+                    new ForceOrder(gone, map.isFounding(shard), watched.toMillis(), operatorsMap, silent));
             given = true;
         }
         return given;

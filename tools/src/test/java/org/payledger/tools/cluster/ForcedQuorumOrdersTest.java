@@ -67,12 +67,16 @@ class ForcedQuorumOrdersTest {
     private static void assertNeedsTheOperatorsWord(int httpPort, int peerPort) throws InterruptedException {
         assertThatThrownBy(() -> gone(httpPort, peerPort, List.of())).hasMessageContaining("name them with --gone");
         assertThat(gone(httpPort, peerPort, NODE)).isEqualTo(NODE);
+        assertThat(ForcedQuorumOrders.silent(List.of(node(httpPort, peerPort)))).isEqualTo(NODE);
     }
 
     private static List<Integer> gone(int httpPort, int peerPort, List<Integer> named) throws InterruptedException {
+        return ForcedQuorumOrders.gone(List.of(node(httpPort, peerPort)), NODE, named);
+    }
+
+    private static Member node(int httpPort, int peerPort) {
         String host = ANY_PORT.getAddress().getHostAddress();
-        var node = new Member(1, "http://" + new Address(host, httpPort), new Address(host, peerPort), "",
+        return new Member(1, "http://" + new Address(host, httpPort), new Address(host, peerPort), "",
                 Member.State.ACTIVE, 0, null);
-        return ForcedQuorumOrders.gone(List.of(node), NODE, named);
     }
 }

@@ -148,7 +148,8 @@ final class Cluster {
         boolean unused = Stream.concat(Stream.ofNullable(up(id)).map(NodeProcess::map), Stream.ofNullable(operators))
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .filter(map -> shard < map.placements().size() && map.isFounding(shard)).isPresent();
-        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators));
+        var order = new ForceOrder(gone, unused, null, operators == null ? null : Maps.text(operators),
+                gone.stream().filter(other -> machine(other).process() != null).toList());
         try {
             Consensus.forceQuorum(NodeProcess.directoryOn(machine(id).disk()).consensus(), shard, order);
         } catch (NoSuchFileException _) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.SimulatedProcess;
@@ -35,6 +37,42 @@ final class ForcedAtVersion4Test {
             assertThat(cluster.status(3, 1).orElseThrow().problem()).contains("2");
             paused.resume();
             script.force(3, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOrderThatCallsAPausedNodeGoneFinalizesBeforeItMends(boolean survivorRestarts) {
+        try (var script = twoShards()) {
+            Cluster cluster = script.cluster;
+            SimulatedProcess paused = requireNonNull(cluster.machine(2).process());
+            paused.pause();
+            LOST.forEach(script::kill);
+            script.runFor(8);
+            cluster.order(3, 1, List.of(2, 4, 5));
+            cluster.demand("the order", () -> cluster.status(3, 1).orElseThrow().forcedQuorums() > 0);
+            if (survivorRestarts) {
+                script.kill(3);
+                script.start(3);
+            }
+            cluster.demand("the mending", () -> cluster.leadersOf(1).contains(3)
+                    && script.node(3).hosts().stream().noneMatch(ShardHost::isUnsound)
+                    && script.node(0).map().clusterVersion() == 5);
+            paused.resume();
+            LOST.forEach(script::start);
+            script.awaitWell();
+            assertThat(cluster.running()).allMatch(node -> node.map().clusterVersion() == 5);
+        }
+    }
+
+    @Test
+    void oneThatNamesOnlyStoppedNodesDoesNot() {
+        try (var script = twoShards()) {
+            LOST.forEach(script::kill);
+            script.force(3, 1);
+            LOST.forEach(script::start);
+            script.awaitWell();
+            assertThat(script.cluster.map().clusterVersion()).isEqualTo(4);
         }
     }
 
