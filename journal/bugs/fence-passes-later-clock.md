@@ -17,13 +17,6 @@ which lost an account's definition in one of 8,000 stories.
 **Cost.** In a cluster that has never been forced, eight bytes for each request in flight, and a few tests of a field. Afterwards about 20 bytes for each frame, and one
 more round trip for the requests that are in flight when a gateway first meets a shard, or slots arrive there. A new command and a new reply.
 
-**Still open at version 4,** whose nodes cannot read a password. `MendingAtVersion4Test.aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4` shows it.
-The pages of a move are not fenced there at all, even with right clocks. One of 12,000 stories at version 4 met that, and `aHeldBackPageOfALostMoveReplacesNoHomeAtVersion4` shows it.
-
-So at version 4 an order now needs every node to answer or be gone, not only the shard's own. A node that has been awake for the order's 5 s has sent or given up what it held.
-`ForcedAtVersion4Test.theOrderIsDeclinedWhileAnyNodeIsPaused` shows that. What is left is a paused node that the operator calls gone. Making the mending wait for `finalize` would cure
-that too, but would keep every forced shard down until its lost nodes had been replaced.
-
-A driver's step that crosses a second loss is not fenced at version 4 either. Seed 8,025,887 of the stories met that, with two losses 41 ms apart, and it is open.
+**At version 4,** whose nodes cannot read a password, [the order deals with it](paused-node-harms-version-4.md).
 
 **What failed.** A gather took a part that called it outdated for a silent one, and went on without it until the request gave up. It now starts again.

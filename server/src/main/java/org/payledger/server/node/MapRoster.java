@@ -15,7 +15,8 @@ import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.ClusterVersions;
 
 /** Tells the replicas what the cluster's map says of its nodes. */
-record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster, LongSupplier savedVersion) implements Roster {
+record MapRoster(Maps maps, NodeDirectory directory, Supplier<ClusterContext> cluster,
+        LongSupplier savedVersion) implements Roster {
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     @Override

@@ -42,7 +42,7 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
                 .collect(Collectors.toSet());
         for (Exchange first : keyed) {
             if (!first.reply().succeeded()) continue;
-            boolean survives = present.contains(idOf(first.reply()));
+            boolean survives = present.contains(idOf(first.reply())) && !isTakenByARival(first, answers);
             if (!survives) cluster.diary.reached.add(Rare.WRITES_LOST);
             Aftermath.require(survives || !mustSurvive.test(first), first + " survives");
             Reply again = answers.get(first.operation());
@@ -55,6 +55,16 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
         feed.stream().flatMap(List::stream).filter(row -> KEYED_TYPES.contains(row.type()))
                 .forEach(row -> Aftermath.require(results.contains(row.id()), row + " is its key's only transaction"));
         return feed;
+    }
+
+    /**
+     * An id tells its key, its position and its second. A deposed leader may have logged another body under that key, with all
+     * three the same.
+     */
+    private static boolean isTakenByARival(Exchange first, Map<Operation, Reply> answers) {
+        return answers.entrySet().stream().anyMatch(rival -> !rival.getKey().equals(first.operation())
+                && rival.getValue().succeeded() && idOf(rival.getValue()).equals(idOf(first.reply()))
+                && !rival.getValue().body().equals(first.reply().body()));
     }
 
     static String idOf(Reply success) {
