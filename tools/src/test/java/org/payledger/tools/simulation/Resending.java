@@ -1,6 +1,7 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +65,7 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
     private static boolean isTakenByARival(Exchange first, Map<Operation, Reply> answers) {
         return answers.entrySet().stream().anyMatch(rival -> !rival.getKey().equals(first.operation())
                 && rival.getValue().succeeded() && idOf(rival.getValue()).equals(idOf(first.reply()))
-                && !rival.getValue().body().equals(first.reply().body()));
+                && !Arrays.equals(rival.getValue().body(), first.reply().body()));
     }
 
     static String idOf(Reply success) {
