@@ -10,8 +10,10 @@
 **Fix.** From cluster version 5, so is a failed one that has another charge under way. It is `pending_too_long` after 21 days. At any version,
 `reconcile` names its total as differing while the debit is under way.
 
-**Test.** `NoticeOrderTest.aSlowDebitIsOverdueOnlyAfterThreeWeeks`. The model demands the same. `JudgeTest.aDebitThatIsBookedForAPaymentThatHasFailedIsFound`.
+A closed exception stays closed, so that of a first debit at first hid the second. The text now counts the charges that have failed, which makes each try a matter of its own.
 
-**Cost.** A new rule. A payment is listed for a slow charge only once, so a second debit is not listed if the first had been.
+**Test.** `NoticeOrderTest.aSlowDebitIsOverdueOnlyAfterThreeWeeks` and `aSecondDebitIsListedOnceThoughTheFirstHadBeen`. The model demands the same. `JudgeTest.aDebitThatIsBookedForAPaymentThatHasFailedIsFound`.
+
+**Cost.** A new rule.
 
 **What did not work.** Making the payment pending again would take the customer's money before any charge has succeeded, and would move its state back.

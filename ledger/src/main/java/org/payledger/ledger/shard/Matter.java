@@ -8,10 +8,15 @@ record Matter(Anomaly.Kind kind, String detail) {
     static final Matter FAILED_AND_SUCCEEDED = new Matter(Anomaly.Kind.CONTRADICTION,
             "reported as both failed and succeeded");
     static final Matter OVERDUE = new Matter(Anomaly.Kind.PENDING_TOO_LONG, "no notification has arrived");
-    static final Matter STILL_PROCESSING = new Matter(Anomaly.Kind.PENDING_TOO_LONG,
-            "the charge began, and has neither succeeded nor failed");
     /** As releases up to 0.3.0 worded it. */
     static final Matter OLD_EXCESS = new Matter(Anomaly.Kind.EXCESS, "refunds and disputes exceed the payment");
+
+    /** @param ended how many of the payment's charges have failed, which makes each further try a matter of its own */
+    static Matter stillProcessing(int ended) {
+        return new Matter(Anomaly.Kind.PENDING_TOO_LONG,
+                "the charge began, and has neither succeeded nor failed"
+                        + (ended == 0 ? "" : ", after " + ended + " that failed"));
+    }
 
     /** As releases up to 0.3.0 worded it. */
     static Matter oldAmountsDiffer(Fact part) {

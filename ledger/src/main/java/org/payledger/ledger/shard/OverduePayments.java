@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.LedgerRules;
@@ -69,7 +70,10 @@ final class OverduePayments {
         for (Rows.Row<Rows.Present> row : slow.page(SLOW, key -> key[0] == SLOW[0], SLOW_CHARGES_PER_TICK).rows()) {
             Recorded payment = journal.read(RowKeys.positionOf(row.key()));
             if ((header.clock - payment.time()) / SLOW_CHARGE_FACTOR <= rules.pendingMicros()) return;
-            anomalies.raise(payment, Matter.STILL_PROCESSING);
+            List<Matter> matters = slowMatters(payment);
+            if (matters.stream().noneMatch(matter -> anomalies.isOpen(payment, matter))) {
+                anomalies.raise(payment, matters.getLast());
+            }
             slow.delete(row.key());
         }
     }
@@ -82,7 +86,7 @@ final class OverduePayments {
             if (!isSlow(before) || after.triesAgain()) slow.put(key, new Rows.Present());
         } else if (isSlow(before)) {
             slow.delete(key);
-            anomalies.close(payment, Matter.STILL_PROCESSING, "a notification arrived");
+            slowMatters(payment).forEach(matter -> anomalies.close(payment, matter, "a notification arrived"));
         }
     }
 
@@ -90,6 +94,15 @@ final class OverduePayments {
         if (payment <= header.overduePosition) {
             anomalies.close(journal.read(payment), Matter.OVERDUE, "a notification arrived");
         }
+    }
+
+    /** All that a payment's slow charges may have been listed as. The last is for its present state. */
+    private List<Matter> slowMatters(Recorded payment) {
+        int ended = header.follows(RuleVersion.V0_5)
+                && journal.sequel(payment.position()) instanceof Sequel.Totalled(PaymentState state, _)
+                        ? (int) state.attempts().stream().filter(Binding::hasEnded).count()
+                        : 0;
+        return IntStream.rangeClosed(0, ended).mapToObj(Matter::stillProcessing).toList();
     }
 
     private boolean isSlow(Binding binding) {

@@ -194,6 +194,20 @@ final class NoticeOrderTest {
         assertThat(ledger.open()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"fail charge=b; process charge=c", "process charge=c; fail charge=b"})
+    void aSecondDebitIsListedOnceThoughTheFirstHadBeen(String story) {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.play(ledger, payment, "process charge=b");
+        ledger.sweepAfter(22 * LedgerScript.DAY);
+        Story.playAll(ledger, payment, story);
+        ledger.sweepAfter(22 * LedgerScript.DAY);
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        Story.play(ledger, payment, "succeed charge=c captured=1000");
+        assertThat(ledger.open()).isEmpty();
+    }
+
     @Test
     void aSecondDebitFromBeforeVersion5IsWatchedOnceItIsReportedAgain() {
         OneShard ledger = new OneShard();
