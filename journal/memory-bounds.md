@@ -52,9 +52,8 @@ A share is of the heap. "Each loop" and "each replica" multiply, so replicas are
 | Cuts, verifications, findings, health checkers, events that wait to be healed | Operators, faults | 256, 16, 25 of a kind, 256 and 20,000 |
 | Totals, API keys, the cluster's map | Currencies, keys, nodes | What operators create |
 | Leaps and lags of ledger time | Full stops, and steps of a majority's clocks of over a second | **None.** Each takes about 90 B on each replica, for ever |
-| The findings that have been logged | Distinct findings | **None** until all findings have cleared, at about 200 B each |
 
-The last two grow with faults, and not with load. Ten leaps a day for ten years come to 3 MB for a replica. Dropping old leaps would change a stored rule, since a hold's place in its index depends on them, and was left.
+The last grows with faults, and not with load. Ten leaps a day for ten years come to 3 MB for a replica. Dropping old leaps would change a stored rule, since a hold's place in its index depends on them, and was left.
 
 | Outside the heap | Grows with | Bound |
 |---|---|---|

@@ -19,6 +19,14 @@ The URLs in `cluster.json` would not do, since they may name a load balancer and
 **What no rule can tell.** A map that is out of date looks like a current one. That takes a change through the API or from another directory, or an old copy of the file.
 `ForcedMapTest.norIfTheOrdersMapIsOutOfDateToo` shows it, and is expected to fail.
 
+No design can fix that and keep two things that a ledger needs: the last copy of a shard can be forced, and shards can be added after a dead node has been replaced. Take two histories that are the same until node 2 goes down.
+
+1. The other nodes are then destroyed. The operator starts node 2 and gives the order with the files from that day. It must obey and serve, since nothing else is left.
+2. Node 2 is replaced, a shard is added and takes payments, and all of those nodes stop. The operator starts node 2 at the same date as in the first history, and gives the order with a copy of the same files.
+
+Node 2 has the same disk, order and clock in both, and nobody answers it in either. So it does the same in both. A lease on the file or the node only forbids the first history once it has run out. A further question to the
+operator, or a record outside the cluster, is one more input that can be as old as the map. What can be done is done: the survivor learns of the growth from any one of the newer nodes that runs, and those stop rather than follow it.
+
 **Test.** `UnknownSurvivorTest.theOrderIsDeclinedWhileTheNewNodeIsCutOff`, `ForcedMapTest.aNodeThatWasDrainedWhileItWasDownDoesNotAnswerForLaterShards`,
 `ForcedQuorumTest.anOrderWithNoMapIsObeyedOnlyIfThePeersCanBeConfirmed`, and `LastCopyTest` on real processes.
 

@@ -88,6 +88,11 @@ public final class Janitor {
         return Mender.hasMended(gateway.calls, shard);
     }
 
+    /** Those of the first so many shards that have not. See {@link Mender#unmended}. */
+    public static CompletableFuture<List<Integer>> unmended(Gateway gateway, int shards, boolean skipsSilent) {
+        return Mender.unmended(gateway.calls, shards, skipsSilent);
+    }
+
     /** Says how often the shard's quorum has been forced. Later runs mend its keys and accounts after each time. */
     public void noteForcedQuorums(int count) {
         if (mender == null || count != forcedQuorums) mender = new Mender(calls, gateway.spans, shard, count);

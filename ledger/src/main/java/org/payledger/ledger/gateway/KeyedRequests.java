@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Encoder;
 import org.payledger.ledger.gateway.Invitations.Invitation;
@@ -208,7 +209,7 @@ final class KeyedRequests {
         }
 
         /**
-         * A claim that was rebuilt after a forced quorum is bound to the order as it was executed, which names the
+         * A claim that was rebuilt from a result of cluster version 4 is bound to the order as it was executed, which names the
          * replacement of a lost id.
          */
         private CompletableFuture<Outcome<Recorded>> unlessAmended(Outcome<Recorded> outcome) {
@@ -275,7 +276,9 @@ final class KeyedRequests {
             Command renew = new Command.Renew(claimAt(claim.shard(), false), claim.time());
             return calls.atOwner(key().slot(), owner -> calls.relay(owner, since, renew)).thenCompose(
                     next -> next instanceof Reply.Claimed renewed
-                            ? execute(renewed, order(), null)
+                            ? execute(renewed, order(), null).thenCompose(again -> again instanceof Reply.Lost
+                                    ? executeOnReplacement(renewed)
+                                    : completedFuture(again))
                             : completedFuture(next));
         }
 
@@ -310,11 +313,17 @@ final class KeyedRequests {
         private Function<List<Aid>, CompletableFuture<Reply>> sender(Reply.Claimed claim, Order what) {
             return aids -> calls.isOutdated(claim.shard(), since)
                     ? failedFuture(Unavailable.ofOutdatedClaim())
-                    : calls.write(claim.shard(), new Command.Execute(key(), claim.time(), what, List.of(), aids))
+                    : calls.write(claim.shard(),
+                            new Command.Execute(key(), claim.time(), what, List.of(), withAmendment(what, aids)))
                             .thenApply(reply -> {
                                 if (reply instanceof Reply.Doubting) throw Unavailable.whileMending(claim.shard());
                                 return inFull(reply, claim.shard(), key(), what);
                             });
+        }
+
+        private List<Aid> withAmendment(Order what, List<Aid> aids) {
+            if (what.subject() == null || !lostIds.areShardsTold() || what.equals(order())) return aids;
+            return Stream.concat(aids.stream(), Stream.of(new Aid.Amended(Fingerprints.of(sha256, encoded)))).toList();
         }
 
         private KeyHash key() {

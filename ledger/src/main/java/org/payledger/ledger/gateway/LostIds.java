@@ -70,10 +70,15 @@ final class LostIds {
                 return successor(id, reply)
                         .orElseGet(() -> new TransactionId(shard, TransactionId.UNREACHED_POSITION, id.stamp()));
             }
-            if (clusterVersion.getAsInt() >= FIRST_VERSION_WITH_ID_LOST)
+            if (areShardsTold())
                 return new TransactionId(shard, TransactionId.UNREACHED_POSITION - 1, id.stamp());
             throw new Unavailable(Refusal.ID_LOST_ADVICE, false);
         });
+    }
+
+    /** Whether a shard can be told that an id is lost for good, or that an order has been amended. */
+    boolean areShardsTold() {
+        return clusterVersion.getAsInt() >= FIRST_VERSION_WITH_ID_LOST;
     }
 
     /** The transaction that an id leads to, or nothing if it never will. It fails while that is yet to be seen. */

@@ -55,6 +55,16 @@ final class Mender {
                 (state, mended) -> state.doubt() == null && Mended.count(mended) >= state.forcedQuorums());
     }
 
+    /** @param skipsSilent whether to leave out a shard that does not answer. Otherwise that fails it */
+    static CompletableFuture<List<Integer>> unmended(Calls calls, int shards, boolean skipsSilent) {
+        List<Integer> all = IntStream.range(0, shards).boxed().toList();
+        return Futures
+                .all(all, shard -> skipsSilent
+                        ? hasMended(calls, shard).exceptionally(_ -> true)
+                        : hasMended(calls, shard))
+                .thenApply(mended -> all.stream().filter(shard -> !mended.get(shard)).toList());
+    }
+
     /** Has a shard hold its accounts back and mend them, as if it had been forced. */
     static CompletableFuture<Reply> makeDue(Calls calls, int shard) {
         return register(calls, shard).thenCompose(mended -> calls.write(shard, Mended.set(mended, Mended.DUE)))

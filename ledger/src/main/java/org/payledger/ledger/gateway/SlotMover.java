@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Move;
@@ -34,11 +33,10 @@ final class SlotMover {
 
     /** A mending waits for a moment with no move, so none begins meanwhile. It waits for a shard that is down anyway. */
     CompletableFuture<Pause> move(int from, int to, int target) {
-        return Futures.all(IntStream.range(0, calls.shards()).boxed().toList(),
-                shard -> Mender.hasMended(calls, shard).exceptionally(_ -> true)).thenCompose(mended -> {
-                    if (mended.contains(false)) throw Unavailable.whileMending(mended.indexOf(false));
-                    return moveEach(from, to, target);
-                });
+        return Mender.unmended(calls, calls.shards(), true).thenCompose(due -> {
+            if (!due.isEmpty()) throw Unavailable.whileMending(due.getFirst());
+            return moveEach(from, to, target);
+        });
     }
 
     private CompletableFuture<Pause> moveEach(int from, int to, int target) {

@@ -1,8 +1,10 @@
 package org.payledger.ledger.protocol;
 
 import org.payledger.ledger.codec.Exact;
+import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Digest;
 
 /** Something that a gateway learned from one shard and brings to another, along with a command. */
 public sealed interface Aid {
@@ -42,6 +44,16 @@ public sealed interface Aid {
     /** Comes first. All that the command brings from other shards was learned at this time or later. */
     @Tag(8)
     record Dated(long since) implements Aid {
+        @Override
+        public String account() {
+            return "";
+        }
+    }
+
+    /** The order names the replacement of a lost id. Its key is bound to the order as it was sent, which has this fingerprint. */
+    @Tag(9)
+    @Since(5)
+    record Amended(Digest fingerprint) implements Aid {
         @Override
         public String account() {
             return "";

@@ -147,7 +147,7 @@ public final class FrameCheck {
             case Aid.Yield yielded -> counters(yielded.counters());
             case Aid.Grant grant -> counters(grant.counters());
             case Aid.Solvency solvency -> amount(solvency.inflow());
-            case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _,Aid.Dated _ -> {
+            case Aid.Unknown _,Aid.Bound _,Aid.Exhausted _,Aid.Dated _,Aid.Amended _ -> {
             }
         }
     }

@@ -77,8 +77,8 @@ final class ImpliedClaims {
                     && query.doubt().id() != null;
             IntStream.concat(IntStream.concat(IntStream.of(slot), tags).distinct().filter(query.doubt()::covers),
                     mayHaveAnyTag ? IntStream.of(KeyHash.UNKNOWN_SLOT) : IntStream.empty())
-                    .forEach(each -> claims.add(new Parcel.OfClaim(new KeyHash(each, key), new Claim(
-                            Fingerprints.of(sha256, orderOf(recorded, key, time)), territory.shard, time))));
+                    .forEach(each -> claims.add(new Parcel.OfClaim(new KeyHash(each, key),
+                            new Claim(fingerprintOf(row.value(), recorded, key, time), territory.shard, time))));
         }
         return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(0));
     }
@@ -103,6 +103,11 @@ final class ImpliedClaims {
             }
         }
         return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(end));
+    }
+
+    private Digest fingerprintOf(KeyResult result, Recorded recorded, Digest key, long claimTime) {
+        Digest kept = result instanceof KeyResult.Tagged tagged ? tagged.fingerprint() : null;
+        return kept != null ? kept : Fingerprints.of(sha256, orderOf(recorded, key, claimTime));
     }
 
     private static Order orderOf(Recorded recorded, Digest key, long claimTime) {

@@ -26,7 +26,11 @@ public sealed interface KeyResult {
     /** What a refusal needs to give back its claim, since it has no transaction that tells the order. */
     record Origin(int slot, Digest fingerprint) {}
 
-    /** Posted, for a key whose tag put its claim on another shard. If that loses it, nothing else tells the slot. */
+    /**
+     * Posted, with what the transaction does not tell of a claim that may be lost. That is the slot of a tagged key.
+     *
+     * @param fingerprint present if the order was amended, so that the claim is not that of the order as it was executed
+     */
     @Tag(3)
-    record Tagged(long position, int slot) implements KeyResult {}
+    record Tagged(long position, int slot, @Since(5) @Nullable Digest fingerprint) implements KeyResult {}
 }

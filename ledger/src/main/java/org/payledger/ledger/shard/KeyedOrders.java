@@ -3,11 +3,13 @@ package org.payledger.ledger.shard;
 import java.security.MessageDigest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Fingerprints;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.KeyedCommand;
@@ -121,7 +123,7 @@ final class KeyedOrders {
         if (result == null) return Reply.ABSENT;
         keys.results.put(RowKeys.result(header.clock, key.digest()),
                 result instanceof KeyResult.Posted(long position)
-                        ? new KeyResult.Tagged(position, key.slot())
+                        ? new KeyResult.Tagged(position, key.slot(), null)
                         : result);
         return new Reply.Claimed(territory.shard, header.clock, false);
     }
@@ -191,8 +193,15 @@ final class KeyedOrders {
 
     private KeyResult.@Nullable Origin originOf(KeyedCommand command) {
         if (!header.follows(RuleVersion.V0_5) || territory.owns(command.slot)) return null;
-        return new KeyResult.Origin(command.slot,
-                Fingerprints.of(sha256, command.other != null ? command.other : command.payment.order()));
+        return new KeyResult.Origin(command.slot, Objects.requireNonNullElseGet(asSent(command),
+                () -> Fingerprints.of(sha256, command.other != null ? command.other : command.payment.order())));
+    }
+
+    /** The fingerprint of the order that the key is bound to, if that is not the command's. */
+    private static @Nullable Digest asSent(KeyedCommand command) {
+        return command.aided && !command.aids.isEmpty() && command.aids.getLast() instanceof Aid.Amended amended
+                ? amended.fingerprint()
+                : null;
     }
 
     /** The reply that sends a gateway to step 2 of a key that is known to be claimed here. */
@@ -237,8 +246,9 @@ final class KeyedOrders {
 
     private void posted(KeyedCommand command, long claimTime, long position) {
         boolean needsSlot = command.slot != KeyHash.untaggedSlot(command.keyLow) && !territory.owns(command.slot);
-        if (needsSlot && header.follows(RuleVersion.V0_3)) {
-            keys.putResult(command, claimTime, new KeyResult.Tagged(position, command.slot));
+        Digest sent = asSent(command);
+        if ((needsSlot && header.follows(RuleVersion.V0_3)) || sent != null) {
+            keys.putResult(command, claimTime, new KeyResult.Tagged(position, command.slot, sent));
         } else {
             keys.putPosted(command, claimTime, position);
         }

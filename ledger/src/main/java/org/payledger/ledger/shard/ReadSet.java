@@ -324,7 +324,8 @@ final class ReadSet {
 
     private void add(List<Aid> aids) {
         for (int i = 0; i < aids.size(); i++) {
-            if (!(aids.get(i) instanceof Aid.Dated)) addAccount(aids.get(i).account());
+            Aid aid = aids.get(i);
+            if (!(aid instanceof Aid.Dated || aid instanceof Aid.Amended)) addAccount(aid.account());
         }
     }
 

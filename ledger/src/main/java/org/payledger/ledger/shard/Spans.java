@@ -43,7 +43,7 @@ final class Spans {
     void admit(List<Aid> aids) {
         for (int i = 0; i < aids.size(); i++) {
             Aid aid = aids.get(i);
-            Account account = aid instanceof Aid.Dated ? null : book.find(aid.account());
+            Account account = aid instanceof Aid.Dated || aid instanceof Aid.Amended ? null : book.find(aid.account());
             switch (aid) {
                 case Aid.Opening opening -> {
                     if (opening.shard() == territory.shard) open(account, opening);
@@ -56,7 +56,7 @@ final class Spans {
                 case Aid.Grant grant -> {
                     if (account != null && !account.isHome()) account.receive(grant.counters());
                 }
-                case Aid.Unknown _,Aid.Solvency _,Aid.Bound _,Aid.Exhausted _,Aid.Dated _ -> {
+                case Aid.Unknown _,Aid.Solvency _,Aid.Bound _,Aid.Exhausted _,Aid.Dated _,Aid.Amended _ -> {
                 }
             }
         }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
@@ -139,6 +140,28 @@ final class MendingTest extends ForcedLedger {
         assertThat(applied(key("refund"), refund)).isEqualTo(refunded);
         assertThat(world.await(gateway.submit(key("refund"), new Order.Refund(lost, "", 11, Metadata.NONE))))
                 .isEqualTo(new Outcome.Refused<>(Refusal.of(Refusal.Reason.IDEMPOTENCY_KEY_REUSED), false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, 101})
+    void itsKeyStillTakesItIfTheReplacementIsLostToo(long amount) {
+        open(RuleVersion.LATEST);
+        List<Integer> backup = world.shards.stream().map(SimulatedShard::entries).toList();
+        TransactionId lost = applied(key, payment);
+        IntStream.range(0, backup.size()).forEach(shard -> world.shards.get(shard).goBackTo(backup.get(shard)));
+        world.pass(2 * SECOND);
+        applied(key, payment);
+        surviving = loser.entries();
+        Order refund = new Order.Refund(lost, "", amount, Metadata.NONE);
+        Outcome<Recorded> first = world.await(gateway.submit(key("refund"), refund));
+        loser.loseAllBut(surviving);
+        mend();
+        world.shards.get(SURVIVOR).loseAllBut(backup.get(SURVIVOR));
+        mend();
+        applied(key, payment);
+        Outcome<Recorded> again = world.await(gateway.submit(key("refund"), refund));
+        if (first instanceof Outcome.Refused) assertThat(again).isEqualTo(first);
+        assertThat(balance(shop)).isEqualTo(first instanceof Outcome.Refused ? 100 : 100 - amount);
     }
 
     @ParameterizedTest

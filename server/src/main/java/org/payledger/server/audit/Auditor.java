@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.payledger.ledger.model.Ids;
 import org.payledger.net.Network;
 import org.payledger.runtime.LowPriority;
@@ -126,13 +127,17 @@ public final class Auditor implements AutoCloseable {
         watches.forEach((shard, watch) -> site.suspect(shard, watch.findings().blamesOwn()));
         kept.values().forEach(KeptFindings::save);
         List<Finding> findings = status().findings();
-        if (findings.isEmpty()) logged.clear();
+        logged.retainAll(findings.stream().map(Auditor::nameOf).collect(Collectors.toSet()));
         for (Finding finding : findings) {
-            if (logged.add(finding.kind() + " " + finding.node() + " " + finding.shard() + " " + finding.subject())) {
+            if (logged.add(nameOf(finding))) {
                 LOG.atError().addKeyValue("shard", finding.shard()).log("Audit finding. {}", finding.sentence());
             }
         }
         desk.dropAbandoned();
+    }
+
+    private static String nameOf(Finding finding) {
+        return finding.kind() + " " + finding.node() + " " + finding.shard() + " " + finding.subject();
     }
 
     private void forget(int shard) {

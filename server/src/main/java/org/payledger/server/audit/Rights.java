@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Exact;
@@ -177,10 +176,7 @@ final class Rights {
      */
     private CompletableFuture<List<String>> confirm(Comparison comparison, byte @Nullable [] mendedWhenRead) {
         Register then = mendedWhenRead == null ? Register.UNSET : Codec.of(Register.class).decode(mendedWhenRead);
-        return IntStream.range(0, site.shards())
-                .mapToObj(shard -> site.ask(gateway -> Janitor.hasMended(gateway, shard)))
-                .reduce(CompletableFuture.completedFuture(true),
-                        (all, one) -> all.thenCombine(one, Boolean::logicalAnd))
+        return site.ask(gateway -> Janitor.unmended(gateway, site.shards(), false)).thenApply(List::isEmpty)
                 .thenCompose(sound -> site.ask(gateway -> gateway.register(findings.shard(), Mended.REGISTER))
                         .thenCompose(now -> sound && now.version() == then.version()
                                 ? compare(comparison)

@@ -111,10 +111,7 @@ final class Verification {
 
     /** A shard that does not answer is named when its replicas are read. */
     private List<Integer> unmended() {
-        List<CompletableFuture<Boolean>> mended = IntStream.range(0, site.shards())
-                .mapToObj(shard -> site.ask(gateway -> Janitor.hasMended(gateway, shard)).exceptionally(_ -> true))
-                .toList();
-        return IntStream.range(0, mended.size()).filter(shard -> !mended.get(shard).join()).boxed().toList();
+        return site.ask(gateway -> Janitor.unmended(gateway, site.shards(), true)).exceptionally(_ -> List.of()).join();
     }
 
     private void checkKeys(Optional<SlotMap> slots, int shards, List<Replica> checkers) throws InterruptedException {
