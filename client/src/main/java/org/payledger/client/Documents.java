@@ -40,8 +40,8 @@ final class Documents {
     }
 
     static Payment payment(JsonParser json) {
-        String id = null, customer = null, merchant = null, currency = null;
-        Long amount = null, fee = null, refunded = null, disputed = null;
+        String id = null, customer = null, merchant = null, currency = null, charge = null, account = null;
+        Long amount = null, fee = null, refunded = null, disputed = null, captured = null;
         Payment.Status status = null;
         Instant created = null;
         Map<String, String> metadata = Map.of();
@@ -60,6 +60,9 @@ final class Documents {
                 case "created" -> created = time(json);
                 case "amount_refunded" -> refunded = json.getLongValue();
                 case "amount_disputed" -> disputed = json.getLongValue();
+                case "charge" -> charge = text(json);
+                case "processor_account" -> account = text(json);
+                case "amount_captured" -> captured = json.getLongValue();
                 case "refunds" -> refunds = list(json, Documents::adjustment);
                 case "disputes" -> disputes = list(json, Documents::adjustment);
                 case "entries" -> entries = list(json, Documents::net);
@@ -69,7 +72,7 @@ final class Documents {
         return new Payment(got(json, id), got(json, status), got(json, customer), got(json, merchant),
                 got(json, amount),
                 got(json, fee), got(json, currency), metadata, got(json, created), got(json, refunded),
-                got(json, disputed), refunds, disputes, entries);
+                got(json, disputed), charge, account, captured, refunds, disputes, entries);
     }
 
     static Account account(JsonParser json) {
@@ -125,17 +128,22 @@ final class Documents {
     }
 
     private static Payment.Adjustment adjustment(JsonParser json) {
-        String id = null, status = null;
-        Long amount = null;
+        String id = null, status = null, processorId = null;
+        Long amount = null, reinstated = null;
+        Boolean reported = null;
         for (String name = firstName(json); name != null; name = nextName(json)) {
             switch (name) {
                 case "id" -> id = text(json);
                 case "amount" -> amount = json.getLongValue();
                 case "status" -> status = text(json);
+                case "processor_id" -> processorId = text(json);
+                case "amount_reinstated" -> reinstated = json.getLongValue();
+                case "reported" -> reported = json.getBooleanValue();
                 default -> json.skipChildren();
             }
         }
-        return new Payment.Adjustment(got(json, id), got(json, amount), got(json, status));
+        return new Payment.Adjustment(got(json, id), got(json, amount), got(json, status), processorId, reinstated,
+                reported);
     }
 
     private static Net net(JsonParser json) {

@@ -37,6 +37,21 @@ class ReadsTest {
     }
 
     @Test
+    void aPaymentKeepsEveryFieldOfTheApi() throws IOException {
+        String payment = """
+                {"id":"pay_1","status":"succeeded","customer":"c","merchant":"m","amount":900,"fee":0,"currency":"USD",
+                "metadata":{},"created":"2027-01-04T00:00:00.000000Z","amount_refunded":300,"amount_disputed":0,"charge":"ch_1",
+                "processor_account":"acct_1","amount_captured":800,"entries":[],
+                "refunds":[{"id":"a","amount":100,"status":"succeeded","reported":false},
+                {"id":"b","amount":200,"status":"succeeded","processor_id":"re_1"}],
+                "disputes":[{"id":"du_1","amount":500,"status":"lost","amount_reinstated":500}]}""";
+        try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, 200, payment))) {
+            String written = Json.MAPPER.writeValueAsString(client(node).payment("pay_1").orElseThrow());
+            assertThat(Json.MAPPER.readTree(written)).isEqualTo(Json.MAPPER.readTree(payment));
+        }
+    }
+
+    @Test
     void aPartialListNamesTheShardsThatItLacks() throws IOException {
         try (FakeNode node = new FakeNode((asked, exchange) -> send(exchange, 200,
                 "{\"data\":[],\"next_cursor\":null,\"missing_shards\":[2,5]}"))) {

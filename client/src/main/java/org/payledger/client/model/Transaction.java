@@ -8,8 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** One record of the journal. Its entries sum to zero in each currency; a change of state alone has none. */
 public record Transaction(String id, String type, Instant time, List<Entry> entries, Map<String, String> metadata,
         @Nullable String payment, @Nullable Fact fact, @Nullable String hold, @Nullable String reverses) {
-    /** What the processor said. */
+    /**
+     * What the processor said.
+     *
+     * @param trusted false if its account was not known to speak for the payment, and otherwise null
+     */
     public record Fact(String type, @Nullable String refund, @Nullable String dispute, @Nullable Long amount,
             @Nullable String charge, @Nullable String processorAccount, @Nullable Long amountCaptured,
-            @Nullable Long amountReinstated, @Nullable String refundRequest, @Nullable Instant chargeCreated) {}
+            @Nullable Long amountReinstated, @Nullable String refundRequest, @Nullable Instant chargeCreated,
+            @Nullable Boolean trusted) {}
 }

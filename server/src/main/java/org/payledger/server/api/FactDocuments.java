@@ -59,6 +59,7 @@ final class FactDocuments {
         Charge charge = Notice.chargeOf(notice);
         if (charge != null) charge(json, charge, charge.captured());
         if (charge != null && charge.created() != 0) json.field("charge_created", Times.format(charge.created()));
+        if (charge != null && !charge.trusted()) json.field("trusted", false);
         json.endObject();
     }
 

@@ -53,6 +53,8 @@ class StripeNamesTest extends StripeScript {
         rig.push();
         rig.thin("refund.created", sale.refund(10_000).getId());
         expect("pending 10000", "unmatched");
+        assertThat(rig.node.get("/v1/payments/" + id + "/timeline").json().findValues("fact")).isNotEmpty()
+                .allMatch(fact -> !fact.required("trusted").asBoolean());
     }
 
     @ParameterizedTest

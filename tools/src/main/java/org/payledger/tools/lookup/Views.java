@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.payledger.client.model.Account;
 import org.payledger.client.model.Entry;
@@ -37,7 +39,9 @@ public final class Views {
         output.print(payment, () -> {
             var fields = new Fields(payment.currency()).text("id", payment.id()).text("status", payment.status())
                     .text("customer", payment.customer()).text("merchant", payment.merchant())
-                    .money("amount", payment.amount()).money("fee", payment.fee()).text("created", payment.created());
+                    .money("amount", payment.amount()).money("fee", payment.fee()).text("created", payment.created())
+                    .text("charge", payment.charge()).text("processor account", payment.processorAccount())
+                    .money("captured", payment.amountCaptured());
             payment.refunds().forEach(refund -> fields.adjustment("refund", refund));
             payment.disputes().forEach(dispute -> fields.adjustment("dispute", dispute));
             output.fields(fields.metadata(payment.metadata()).all);
@@ -122,7 +126,12 @@ public final class Views {
         }
 
         void adjustment(String kind, Payment.Adjustment part) {
-            text(kind + " " + part.id(), Money.format(part.amount(), currency) + ", " + part.status());
+            var words = new StringJoiner(", ").add(Money.format(part.amount(), currency)).add(part.status());
+            Long reinstated = part.amountReinstated();
+            if (reinstated != null) words.add(Money.format(reinstated, currency) + " reinstated");
+            if (part.processorId() != null) words.add("reported as " + part.processorId());
+            if (Objects.equals(part.reported(), false)) words.add("not reported by the processor");
+            text(kind + " " + part.id(), words.toString());
         }
 
         Fields metadata(Map<String, String> metadata) {

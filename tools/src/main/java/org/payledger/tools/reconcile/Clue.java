@@ -81,6 +81,8 @@ public sealed interface Clue {
     /**
      * The ledger learned something about the payment. Whatever it was not told is empty or 0.
      *
+     * @param account the processor's connected account that said so
+     * @param trusted whether that account was known to speak for the payment
      * @param subject the refund's or dispute's id
      * @param request the ledger's id of the refund, if the processor has another
      * @param captured the total that the charge had collected
@@ -88,7 +90,8 @@ public sealed interface Clue {
      * @param entries what the ledger posted for it
      */
     @Tag(3)
-    record Learned(String payment, News news, String subject, String request, long amount, long reinstated,
+    record Learned(String payment, String account, boolean trusted, News news, String subject, String request,
+            long amount, long reinstated,
             String charge, long captured, long charged, List<Net> entries, long time) implements Clue {}
 
     /** What a transaction says, if it bears on settlement. */
@@ -104,7 +107,8 @@ public sealed interface Clue {
         News news = transaction.type().equals("refund")
                 ? News.REFUND_REQUESTED
                 : News.valueOf(fact.type().toUpperCase(Locale.ROOT).replace('.', '_'));
-        return Optional.of(new Learned(payment, news,
+        return Optional.of(new Learned(payment, requireNonNullElse(fact.processorAccount(), ""),
+                requireNonNullElse(fact.trusted(), true), news,
                 requireNonNullElse(fact.refund(), requireNonNullElse(fact.dispute(), "")),
                 requireNonNullElse(fact.refundRequest(), ""), requireNonNullElse(fact.amount(), 0L),
                 requireNonNullElse(fact.amountReinstated(), 0L), requireNonNullElse(fact.charge(), ""),

@@ -57,7 +57,10 @@ final class History {
         posted = made.amount();
         earliest = made.time();
         booked = rows.stream().map(Row::source).filter(source -> !source.isEmpty()).collect(Collectors.toSet());
-        facts.forEach(this::learn);
+        facts.forEach(this::post);
+        // Any connected account can happen to use the payment's key.
+        Set<String> trusted = facts.stream().filter(Learned::trusted).map(Learned::account).collect(Collectors.toSet());
+        facts.stream().filter(fact -> trusted.contains(fact.account())).forEach(this::learn);
         Map<String, Story> carriers = pairByLabel();
         rows.forEach(row -> storyOf(row, carriers).rows.add(row));
         chargeAsBooked.rows.addAll(charge.rows);
@@ -102,12 +105,15 @@ final class History {
         return stories.computeIfAbsent(new Name(part, subject), _ -> new Story(part, subject));
     }
 
-    private void learn(Learned fact) {
-        if (fact.charged() != 0 || fact.time() == made.time()) earliest = Math.min(earliest, fact.charged());
+    private void post(Learned fact) {
         for (Net entry : fact.entries()) {
             if (entry.account().equals(made.payer()) || entry.account().startsWith("disputes:"))
                 posted -= entry.amount();
         }
+    }
+
+    private void learn(Learned fact) {
+        if (fact.charged() != 0 || fact.time() == made.time()) earliest = Math.min(earliest, fact.charged());
         switch (fact.news()) {
             case REFUND_REQUESTED, REFUND_SUCCEEDED, REFUND_FAILED -> {
                 Story refund = stories.get(new Name(Part.REFUND, fact.request()));

@@ -102,7 +102,9 @@ class ConsoleTest {
 
         search(MARKUP);
         await("//h2[.='Timeline']");
-        assertThat(text()).contains(paid.id(), MARKUP, "+1,230.00 HUF", "−1,230.00 HUF", "refund succeeded");
+        assertThat(text()).contains(paid.id(), MARKUP, "+1,230.00 HUF", "−1,230.00 HUF", "refund succeeded",
+                "not reported by the processor");
+        assertThat(cluster.run("show", paid.id())).contains("succeeded, not reported by the processor");
         assertThat(browser.executeScript("return document.querySelectorAll('main img, main b').length")).isEqualTo(0L);
 
         await("//a[.='web-buyer']").click();
