@@ -5,7 +5,7 @@ import { get, path, session } from './api.js';
 import { exceptionsPage } from './exceptions.js';
 import { overviewPage } from './overview.js';
 import { holdPage, paymentPage, transactionPage } from './payment.js';
-import { alertBox, el, muted } from './ui.js';
+import { alertBox, el, idLink, muted } from './ui.js';
 
 const main = document.querySelector('main');
 const PAGES_BY_PREFIX = { pay: paymentPage, hold: holdPage, trf: transactionPage, txn: transactionPage };
@@ -15,13 +15,14 @@ async function findPage(query) {
   const prefix = /^(pay|hold|trf|txn)_[0-9a-f]{32,48}$/.exec(query)?.[1];
   const unlessAbsent = error => { if (error.status !== 404 && error.status !== 400) throw error; };
   // An account's name or a key may look like an id.
-  const page = (prefix && await PAGES_BY_PREFIX[prefix](query).catch(unlessAbsent))
-    || await accountPage(query).catch(unlessAbsent);
+  const page = prefix && await PAGES_BY_PREFIX[prefix](query).catch(unlessAbsent);
   if (page) return page;
+  const account = await accountPage(query).catch(unlessAbsent);
   const payment = await get('/v1/payments', { key: query }).catch(error => {
-    if (error.code === 'payment_not_found' || error.status === 400) return null;
+    if (account || error.code === 'payment_not_found' || error.status === 400) return null;
     throw error.status < 429 ? new Error(`The request with that key was refused: ${error.message}`) : error;
   });
+  if (account) return [payment && muted(['This is also the key of payment ', idLink(payment.id), '.']), account];
   if (!payment) throw new Error(`No account, id or payment key matches “${query}”.`);
   return paymentPage(payment.id);
 }

@@ -113,6 +113,16 @@ class ConsoleTest {
     }
 
     @Test
+    void findsAPaymentWhoseKeyIsAlsoAnAccount() {
+        client.createAccount(NewAccount.customer("web-1001", "HUF", 100)).join().orThrow();
+        client.createAccount(NewAccount.merchant("web-1002", "HUF")).join().orThrow();
+        Payment paid = client.pay("web-1001", new NewPayment("web-1001", "web-1002", 100, 0, "HUF")).join().orThrow();
+        search("web-1001");
+        await("//h2[.='Sub-accounts']");
+        assertThat(text()).contains("This is also the key of payment " + paid.id());
+    }
+
+    @Test
     void findsAKeyAndAnAccountThatLookLikeIds() {
         String key = "pay_" + "7".repeat(32);
         String shop = "txn_" + "7".repeat(32);
