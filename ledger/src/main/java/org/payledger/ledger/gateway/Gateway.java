@@ -242,6 +242,15 @@ public final class Gateway {
         return snapshots.tick(shard).thenApply(reply -> ((Reply.Status) reply).status().clock());
     }
 
+    /** Tells a shard that at least so much time has really passed since its own was {@code since}. It needs cluster version 5. */
+    public CompletableFuture<?> witness(int shard, long since, long micros) {
+        return Futures.attempt(() -> {
+            Command word = new Command.Witness(since, micros);
+            requireSwitchedOn(Command.class, word);
+            return calls.write(shard, word);
+        });
+    }
+
     /** Every account's balance. Without a time, the first page takes the present one and the cursor keeps it. */
     public CompletableFuture<Page<Balance>> balances(@Nullable Long asOf, @Nullable String cursor, int limit) {
         return balances(asOf, 0, 1, cursor, limit);

@@ -95,7 +95,7 @@ final class Holds {
     /** Whether an open hold may be past its expiry time, by the clocks or by the time that has really passed. */
     boolean isInDoubt(Recorded hold) {
         return leaps.dateHasReached(((Cause.Hold) hold.cause()).expires(), hold.time())
-                || dueAt(hold) - leaps.slowing.microsSince(hold) <= header.clock;
+                || dueAt(hold) - leaps.witnessed.microsSince(hold.time()) - leaps.slowing.microsSince(hold) <= header.clock;
     }
 
     Recorded release(Recorded hold, boolean expired) {
@@ -119,8 +119,9 @@ final class Holds {
     boolean releaseExpired(Account account) {
         if (account.sums().held().signum() == 0 || !header.follows(RuleVersion.V0_4)) return true;
         if (!index.isCurrent()) catchUpIndex();
-        // The index knows nothing of the slowing, which may have made up for a leap.
-        boolean swept = !leaps.slowing.hasBegun() || leaps.microsSince(0) == 0 || sweep();
+        // The index knows nothing of what may have made up for a leap.
+        boolean madeUp = leaps.slowing.hasBegun() || !leaps.witnessed.isEmpty();
+        boolean swept = !madeUp || leaps.microsSince(0) == 0 || sweep();
         Rows.Page<Long> expired = index.expired(account.id(), allowance);
         allowance -= expired.rows().size();
         expired.rows().forEach(row -> release(journal.read(RowKeys.positionOf(row.key())), true));
@@ -175,7 +176,7 @@ final class Holds {
             Recorded hold = journal.read(RowKeys.positionOf(due.key()));
             // A deadline that was put off outlives its hold.
             if (journal.track(hold).sequel() != null) continue;
-            long left = dueAt(hold) - Math.max(0, leaps.slowing.microsSince(hold)) - header.clock;
+            long left = dueAt(hold) - leaps.witnessed.microsSince(hold.time()) - Math.max(0, leaps.slowing.microsSince(hold)) - header.clock;
             if (left > 0) {
                 long at = header.clock + (header.follows(RuleVersion.V0_5) ? Ageing.slowed(left) : left);
                 deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());
@@ -192,7 +193,7 @@ final class Holds {
         allowance -= index.catchUp(deadlines, journal, allowance);
     }
 
-    /** The latest time at which a hold ends. The sweep ends it sooner by as much as ledger time has run slow. */
+    /** The latest time at which a hold ends. The sweep ends it sooner by as much as ledger time has run slow, or a leap was {@link Witnessed}. */
     private long dueAt(Recorded hold) {
         return ((Cause.Hold) hold.cause()).expires() + leaps.microsSince(hold.time());
     }

@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard;
 
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,9 +18,12 @@ import org.payledger.ledger.store.Table;
  */
 final class Leaps {
     private static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
+    /** As for a leader's stopwatch, so that one monotonic clock that has jumped ages no hold by more. */
+    private static final long LONGEST_WITNESSED_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
 
     final Slowing slowing;
+    final Witnessed witnessed;
 
     private final Rows<Gap> rows;
     private final Header header;
@@ -37,6 +42,7 @@ final class Leaps {
         this.header = header;
         this.founding = founding;
         slowing = new Slowing(store);
+        witnessed = new Witnessed(store);
         rows = new Rows<>(store, Table.REGISTERS, Gap.class);
         store.scan(Table.REGISTERS, RowKeys.LEAP, (key, value) -> {
             if (!RowKeys.startsWith(key, RowKeys.LEAP)) return false;
@@ -82,6 +88,20 @@ final class Leaps {
     void follow(long time) {
         note(header.clock, time, TOLERANCE_MICROS);
         if (runsSlowAt(time) && time - header.clock <= TOLERANCE_MICROS) slowing.add(header.clock - time);
+    }
+
+    /**
+     * Takes a replica's word that so much has really passed since a time. What was not counted goes to the first leap
+     * since, which the fewest holds have lived through. Time that ran slow would be counted twice.
+     */
+    Reply witness(Command.Witness word) {
+        Long end = totals.higherKey(word.since());
+        if (end == null || slowing.hasBegun()) return Reply.OK;
+        Gap leap = new Gap(end - (microsUpTo(end) - microsUpTo(word.since())), end);
+        long counted = header.clock - word.since() - microsSince(word.since()) + witnessed.microsSince(word.since());
+        if (word.micros() > counted && leap.length() <= LONGEST_WITNESSED_MICROS)
+            witnessed.add(leap, word.micros() - counted);
+        return Reply.OK;
     }
 
     /** The leader's date in this entry. Unlike ledger time, it comes back after a jump. */

@@ -408,6 +408,7 @@ public final class Shard {
             case Command.Unopen unopen -> territory.asHome(unopen.account(), () -> mending.unopen(unopen));
             case Command.Rejoin(String id, Reply.Standing part) -> mending.asHome(id, () -> mending.rejoin(id, part));
             case Command.Expire(String account) -> holds.expire(account);
+            case Command.Witness word -> leaps.witness(word);
             case Command.Tick _ -> {
                 holds.expireDue();
                 early.tick();

@@ -58,6 +58,7 @@ public final class ShardHost {
     private final Clock clock;
     private final IntSupplier clusterVersion;
     private final Timekeeper timekeeper;
+    private final Outages outages = new Outages();
     private final ReadAhead readAhead;
     private final Proposals proposals;
     private final List<CompletableFuture<Boolean>> awaitingLeadership = new ArrayList<>();
@@ -201,6 +202,10 @@ public final class ShardHost {
 
     public StoreUsage usage() {
         return Optional.ofNullable(state.ifOpen()).map(open -> open.store().usage()).orElse(new StoreUsage(0, 0, 0, 0));
+    }
+
+    public Outages outages() {
+        return outages;
     }
 
     /** See {@link Shard#lagMicros}. */
@@ -428,6 +433,7 @@ public final class ShardHost {
                 shard.end();
                 crossCheck.add(shard.clock(), shard.digest());
                 soundTime.applied(index, batch, shard);
+                outages.applied(batch.stopwatch(), shard.clock(), loop.nanoTime() / 1000);
                 lagMicros = shard.lagMicros();
                 merges.look(state.get().store(), loop.nanoTime());
                 long replyHash = opinions.applied(shard);

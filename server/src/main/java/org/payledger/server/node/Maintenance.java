@@ -1,5 +1,6 @@
 package org.payledger.server.node;
 
+import org.payledger.server.host.Outages;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class Maintenance implements AutoCloseable {
     /** Expired keys leave the disk only at a checkpoint. */
     private static final Duration CHECKPOINT_PERIOD = Duration.ofMinutes(10);
 
+    private final Loop loop;
     private final Hosts hosts;
     private final Gateway gateway;
     private final MedianClock clock;
@@ -29,6 +31,7 @@ final class Maintenance implements AutoCloseable {
     private final Chore checkpointing;
 
     Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps) {
+        this.loop = loop;
         this.maps = maps;
         this.clock = clock;
         this.hosts = hosts;
@@ -62,8 +65,17 @@ final class Maintenance implements AutoCloseable {
         }
     }
 
+    /** If that fails, the next sweep tries again. */
+    private void tellOfOutage(ShardHost host) {
+        Outages.Mark mark = host.outages().untold();
+        if (mark == null || !host.replica().status().caughtUp()) return;
+        gateway.witness(host.number(), mark.ledgerMicros(), loop.nanoTime() / 1000 - mark.atMicros())
+                .thenRun(() -> host.outages().told(mark));
+    }
+
     private void sweep() {
         followLastingJump();
+        hosts.all().forEach(this::tellOfOutage);
         // A shard that has yet to be given slots has nothing to tend, and no time until another shard's reaches it.
         int inUse = maps.current().slotsAfterMove().shards();
         for (ShardHost host : hosts.all()) {

@@ -73,11 +73,35 @@ final class LedgerTimeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "neither replica that elects the leader knows what the third saw", withExceptions = AssertionError.class)
     void soDoesOneThatIsElectedWhileThatReplicaIsCutOff() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
+        simulation.network().heal();
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    @Test
+    @ExpectedToFail(value = "to the two that run, this is a restart with clocks that are ahead", withExceptions = AssertionError.class)
+    void whileThatReplicaStaysAwayAHoldEndsOnTime() {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    /** The third replica saw less pass than the leap, so the hold has all of its time. */
+    @Test
+    void thatReplicaVouchesForNoMoreThanItSaw() {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        List.of(0, 1).forEach(id -> cluster.machine(id).kill());
+        List.of(0, 1).forEach(id -> simulation.network().cut(id, 2));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        List.of(0, 1).forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(2)));
+        List.of(0, 1).forEach(cluster::start);
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.leadersOf(0)).containsAnyOf(0, 1);
         simulation.network().heal();
         assertHoldEndsAt(cluster, expiry);
     }
