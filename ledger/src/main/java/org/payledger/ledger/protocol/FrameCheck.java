@@ -127,7 +127,7 @@ public final class FrameCheck {
             case Command.Restate restate -> key(restate.key());
             case Command.Adopt adopt -> parcel(adopt.claim());
             case Command.Refer refer -> shard(refer.referral().shard());
-            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.CloseAnomaly _,Command.SetRegister _ ->
+            case Command.Flag _,Command.Withdraw _,Command.ForgetReferral _,Command.Rest _,Command.Tick _,Command.Expire _,Command.Witness _,Command.CloseAnomaly _,Command.SetRegister _ ->
                 {
                 }
             case Command.Notify _,Command.NotifyKey _,Command.NotifyUnknown _,Command.Unpark _,Command.Own _ ->

@@ -203,6 +203,22 @@ final class ClockJumpsTest extends LedgerScript {
     }
 
     @Test
+    void aWitnessOfAStopAgesOnlyTheHoldsFromBeforeItAndOnlyOnce() {
+        long since = hold(600).time();
+        stopFor(50_000_000);
+        hold(700);
+        for (int witness = 0; witness < 2; witness++)
+            world.await(gateway.witness(0, since, world.date(0) - since - 20_000_000));
+        world.restart(0);
+        world.await(gateway.tick(0));
+        for (long[] step : new long[][]{{618, 200}, {622, 100}, {755, 100}, {765, 0}}) {
+            world.pass(since + step[0] * 1_000_000 - world.date(0));
+            world.await(gateway.tick(0));
+            assertThat(held()).as("after %d s", step[0]).isEqualTo(step[1]);
+        }
+    }
+
+    @Test
     void onceTheClocksAreBackAHoldRefusesDebitsAgain() {
         hold(600);
         restartWithDates(DAY);
