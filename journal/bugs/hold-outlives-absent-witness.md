@@ -1,6 +1,6 @@
 # A hold lasts longer if the only replica that saw an outage is out of reach
 
-**Open.** **Found by** the fixer of hangs, a model, while tracing a tester's note that holds had expired 10 to 19 s late under overlapping faults.
+**Fixed once the third replica is back, and no fix is possible while it is away.** **Found by** the fixer of hangs, a model, while tracing a tester's note that holds had expired 10 to 19 s late under overlapping faults.
 
 **How it showed.** The tester's load was run five times on real processes, with three faults at once, and its checker was given three more checks: that no read and no refusal counts a hold that
 expired over a second before. Expiry records came up to 39 s late, and they were of three kinds.
@@ -14,15 +14,15 @@ expired over a second before. Expiry records came up to 39 s late, and they were
 **Cause.** What a replica has seen since the last entry is only in its memory. A new leader [takes the most that any replica reports](hold-outlives-expiry-after-election.md), but it cannot wait for one that is paused or
 cut off. So to those two the outage is a full stop. When the third returns, the leap is already in the log.
 
-**What was considered.** None of these was built.
+**Fix.** A replica that applies an entry notices if it saw more time pass before it than the log says (`Outages`). It then tells its shard, in a command, how much has really passed since the entry before. From cluster version 5 the shard counts
+that much of the leap as seen (`Witnessed`), and the sweep ends the holds that lived through it so much sooner. The leap itself stays, since the index of holds is ordered by it. The word is a lower bound, so repeating it adds nothing. It is taken only for a leap of up to a minute,
+as a leader's stopwatch is, and not on a shard whose time has ever run slow, where it could be counted twice.
 
-| Option | Why not |
-|---|---|
-| Wait for the third replica | A shard would stop whenever two restart beside a dead node |
-| Go by the date for a short outage | Nodes that start with their clocks ahead would release funds early, which a capture could then not get back |
-| Shorten the leap when the third returns | The index of holds is ordered by the leaps before each, so later holds would have to be indexed again |
-| Save what was seen | It would cover only the time until each stopped, and not a replica that was cut off throughout |
+**What is left.** A hold whose `expires` comes before the third returns keeps its funds for up to the outage longer. It can be voided and cannot be captured, and a debit that needs its funds [gets 503](expired-hold-refuses-debit.md).
+Take two runs. In one, the two replicas are stopped for 4 s. In the other they are stopped for 1 s, and start with clocks that are 3 s ahead. They have the same files and readings in both, so they act alike. Ending the hold on time in the first
+ends it early in the second, and a capture could not get those funds back. Waiting for the third would stop a shard whenever two restart beside a dead node.
 
-The error is always towards keeping funds, and is at most the length of the outage. The hold can be voided, and cannot be captured. A debit that needs its funds [now gets 503](expired-hold-refuses-debit.md).
+**Tests.** `LedgerTimeTest.soDoesOneThatIsElectedWhileThatReplicaIsCutOff` and `thatReplicaVouchesForNoMoreThanItSaw`, and `ClockJumpsTest.aWitnessOfAStopAgesOnlyTheHoldsFromBeforeItAndOnlyOnce`.
+`LedgerTimeTest.whileThatReplicaStaysAwayAHoldEndsOnTime` is expected to fail.
 
-**Test.** `LedgerTimeTest.soDoesOneThatIsElectedWhileThatReplicaIsCutOff`, which is expected to fail.
+**Cost.** Each replica reads its monotonic clock once more for each entry. It is a rule that an upgraded cluster gets at `finalize`.

@@ -23,7 +23,11 @@ and stopped a shard whose only running follower [cannot apply entries](read-of-r
 **Cost.** Each entry and each frame of reads waits for one more round trip and for a follower's work, and each read is made twice. A follower that is replaying holds answers up if the third replica is down. No stored format changed, and
 0.4.0 passes over the new fields, so the fix needs no `finalize`.
 
-**Still open.** If the only other replica that runs is [a copy of the wrong one](copy-outvotes-sound-replica.md), or cannot read, no right row is left to compare with. Refusing then would stop a shard for good when one of its three nodes is lost.
+**Still open.** If the only other replica that runs is [a copy of the wrong one](copy-outvotes-sound-replica.md), or cannot read, no right row is left to compare with. Refusing then was built, in one line of `Poll`. It hid the wrong row, but a sound copy
+and its source look the same, so `aCopyAndItsSourceServeWhileTheThirdIsAway` failed, and 3 of 60 seeds that have no wrong row waited for ever, two of them after a forced quorum. That trades a fault of memory for an outage after two ordinary faults, so it was dropped.
+What was kept needs evidence: once the third has contradicted the two, the copy no longer stands in for it (`theyShowNoneOnceTheThirdHasHadAnotherAnswer`). The shard then refuses requests while the third is away. Only that leader
+remembers it, until it restarts or all rows have been found alike. A third that comes back so late that it copies a checkpoint too has lost its right row.
+
 Followers also do not confirm what the janitor or a mending reads. Some of that depends on what a replica has in memory, or on which expired rows its store still has. The janitor only turns it into commands, which are confirmed.
 
 **Tests.** `DivergenceTest.aLeaderThatDiffersAcknowledgesNothingThatTheMajorityRefuses`, `aLeaderShowsNoRowThatTheMajorityLacks`, `aLeaderListsNoBalanceThatTheMajorityLacks` and `aLeaderReplaysNoResultThatTheMajorityLacks`, `aMoveOfSlotsTakesAlongTheClaimsThatOnlyItsLeaderLacks`, `LiveClaimsTest` and `ReplyHashTest`.

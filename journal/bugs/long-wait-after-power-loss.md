@@ -7,6 +7,10 @@ A lone node on one core was killed under 59,000 to 111,000 payments a second, an
 
 **Cause.** Nothing is stuck. The wait is the start and the replay, and then the backlog divided by what a cold node can take beyond its load. The limit on replay is for each replica, so it could add up with many shards, though with 16 it did not.
 
+It was then shown by the fault test, with its clients and all three nodes on four cores of a busy machine. The longest wait after a loss of power on all was 83 s, against 34 s for 0.4.0 while the machine was less busy. The cores had no idle time, and a profile showed no work that stood out.
+
 **Why it stays.** More checkpoints would shorten the replay, at a cost to every payment that could not be measured on this machine.
 
-**Test.** None, since it is a matter of speed.
+One part is no matter of speed: a shard waits for its leader's replay, though both followers may have finished. Handing over would help only when the leader is the slowest of the three, since an answer needs a follower too. It was not built.
+
+**Test.** `ReplayingLeaderTest.theTwoThatHaveReplayedServeMeanwhile` shows that part, and is expected to fail.

@@ -95,7 +95,8 @@ final class Holds {
     /** Whether an open hold may be past its expiry time, by the clocks or by the time that has really passed. */
     boolean isInDoubt(Recorded hold) {
         return leaps.dateHasReached(((Cause.Hold) hold.cause()).expires(), hold.time())
-                || dueAt(hold) - leaps.witnessed.microsSince(hold.time()) - leaps.slowing.microsSince(hold) <= header.clock;
+                || dueAt(hold) - leaps.witnessed.microsSince(hold.time())
+                        - leaps.slowing.microsSince(hold) <= header.clock;
     }
 
     Recorded release(Recorded hold, boolean expired) {
@@ -176,7 +177,8 @@ final class Holds {
             Recorded hold = journal.read(RowKeys.positionOf(due.key()));
             // A deadline that was put off outlives its hold.
             if (journal.track(hold).sequel() != null) continue;
-            long left = dueAt(hold) - leaps.witnessed.microsSince(hold.time()) - Math.max(0, leaps.slowing.microsSince(hold)) - header.clock;
+            long left = dueAt(hold) - leaps.witnessed.microsSince(hold.time())
+                    - Math.max(0, leaps.slowing.microsSince(hold)) - header.clock;
             if (left > 0) {
                 long at = header.clock + (header.follows(RuleVersion.V0_5) ? Ageing.slowed(left) : left);
                 deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());

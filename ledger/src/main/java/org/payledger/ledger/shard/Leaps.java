@@ -1,13 +1,13 @@
 package org.payledger.ledger.shard;
 
-import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Reply;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Gap;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 

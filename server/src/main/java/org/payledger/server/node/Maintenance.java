@@ -1,6 +1,5 @@
 package org.payledger.server.node;
 
-import org.payledger.server.host.Outages;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.payledger.server.cluster.Chore;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.MedianClock;
 import org.payledger.server.host.Hosts;
+import org.payledger.server.host.Outages;
 import org.payledger.server.host.ShardHost;
 
 /** The timed work of this node's replicas: the ledger's own on leaders, and checkpoints when the log grows slowly. */

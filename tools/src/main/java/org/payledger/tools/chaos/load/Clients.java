@@ -129,13 +129,18 @@ public final class Clients implements AutoCloseable {
     /** Waits, while the traffic goes on, until the cluster has taken what piled up in the clients. */
     public void awaitCatchingUp(Duration patience) throws InterruptedException, TimeoutException {
         long deadline = recorder.now() + patience.toNanos();
-        for (HttpCaller caller : callers) {
-            while (caller.hasBacklog()) {
-                if (recorder.now() > deadline)
-                    throw new TimeoutException("the cluster has not caught up with its load");
-                Thread.sleep(50);
-            }
+        while (hasBacklog()) {
+            if (recorder.now() > deadline) throw new TimeoutException("the cluster has not caught up with its load");
+            Thread.sleep(50);
         }
+    }
+
+    /** Whether requests wait in the clients for their turn to be sent. */
+    public boolean hasBacklog() throws InterruptedException {
+        for (HttpCaller caller : callers) {
+            if (caller.hasBacklog()) return true;
+        }
+        return false;
     }
 
     /** Stops new traffic, and waits until every request that was ever sent has a final answer. */
