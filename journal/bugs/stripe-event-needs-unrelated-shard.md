@@ -11,6 +11,8 @@ notifications got 200. Stripe sends them again, so the cost is a delay.
 needed only its payment's shard, each could be applied while the other shard is down, and one charge would confirm two payments. The table of
 [what a request needs](../../docs/promises.md#availability) now has these events.
 
+A refund's or dispute's event names no payment at all, so it cannot even be routed without the file.
+
 **Test.** `StripeTest.anEventThatNamesAnIdNeedsOnlyItsPaymentsShard`, which is expected to fail.
 
 **Cost.** None.
