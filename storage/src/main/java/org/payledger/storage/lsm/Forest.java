@@ -22,6 +22,8 @@ final class Forest {
     private static final long TENDED_BYTES = 16 << 10;
     /** How many times the active memtables' limit the {@link Backlog} may hold. */
     private static final int BACKLOG_SHARES = 3;
+    /** Beyond this, flushes get the loop's priority. With only what a busy loop leaves, they would soon stop it for seconds. */
+    private static final int HURRIED_SHARES = 2;
     /** A resident table that is smaller than this is never worth giving up. */
     private static final long SMALL_TABLE_BYTES = 1 << 18;
 
@@ -253,23 +255,26 @@ final class Forest {
         upkeep.throwIfFailed();
         asksForRoom = true;
         catchUp();
-        if (backlog.frozenBytes() + undo.bytes() <= BACKLOG_SHARES * maxActiveBytes || !isOverBudget()) return true;
+        boolean behind = holdsMoreThan(HURRIED_SHARES);
+        upkeep.ordered.setHurried(behind);
+        if (!behind || !holdsMoreThan(BACKLOG_SHARES)) return true;
         backlog.await(wake);
         // The reader's own layers may be what keeps memtables alive.
         layersHeld = false;
         catchUp();
         layersHeld = false;
         // The last flush may have ended, or failed, before it could see the request.
-        if (isOverBudget()) backlog.relieve(heldBytes());
+        if (holdsMoreThan(BACKLOG_SHARES)) backlog.relieve(heldBytes());
         else
             backlog.wake();
         upkeep.throwIfFailed();
         return false;
     }
 
-    private boolean isOverBudget() {
+    private boolean holdsMoreThan(int shares) {
+        if (backlog.frozenBytes() + undo.bytes() <= shares * maxActiveBytes) return false;
         undo.trim();
-        return heldBytes() > BACKLOG_SHARES * maxActiveBytes;
+        return heldBytes() > shares * maxActiveBytes;
     }
 
     /** What waiting can free: so not the caches, nor the chunk that the undo log is filling. */

@@ -75,6 +75,12 @@ final class Upkeep {
     final class Lane {
         private final List<Job> jobs = new ArrayList<>();
         private boolean running;
+        private volatile boolean hurried;
+
+        /** Whether its next steps run at the owner's priority. */
+        void setHurried(boolean wanted) {
+            if (hurried != wanted) hurried = wanted;
+        }
 
         void add(Job job) {
             synchronized (this) {
@@ -82,7 +88,7 @@ final class Upkeep {
                 if (running) return;
                 running = true;
             }
-            workers.repeat(this::step);
+            workers.repeat(this::step, () -> hurried);
         }
 
         private synchronized boolean isEmpty() {

@@ -1,6 +1,7 @@
 package org.payledger.storage.lsm;
 
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.payledger.runtime.Loop;
 
@@ -17,7 +18,7 @@ interface Workers {
         }
 
         @Override
-        public void repeat(LongSupplier step) {
+        public void repeat(LongSupplier step, BooleanSupplier hurried) {
             for (long rest = 0; rest != DONE;)
                 rest = step.getAsLong();
         }
@@ -45,10 +46,11 @@ interface Workers {
             }
 
             @Override
-            public void repeat(LongSupplier step) {
-                var _ = loop.offload(Loop.Workers.BACKGROUND, step::getAsLong).thenAccept(rest -> {
-                    if (rest == 0) repeat(step);
-                    else if (rest != DONE) loop.schedule(rest, () -> repeat(step));
+            public void repeat(LongSupplier step, BooleanSupplier hurried) {
+                Loop.Workers pool = hurried.getAsBoolean() ? Loop.Workers.URGENT : Loop.Workers.BACKGROUND;
+                var _ = loop.offload(pool, step::getAsLong).thenAccept(rest -> {
+                    if (rest == 0) repeat(step, hurried);
+                    else if (rest != DONE) loop.schedule(rest, () -> repeat(step, hurried));
                 });
             }
 
@@ -64,8 +66,11 @@ interface Workers {
         };
     }
 
-    /** Runs a step at low priority, again and again. It returns the nanoseconds to rest before the next, or {@link #DONE}. */
-    void repeat(LongSupplier step);
+    /**
+     * Runs a step again and again, at low priority unless it is hurried then. It returns the nanoseconds to rest before the
+     * next, or {@link #DONE}.
+     */
+    void repeat(LongSupplier step, BooleanSupplier hurried);
 
     /** Runs work that the owner waits for, and then a task on the owner's thread. */
     void urgently(Runnable work, Runnable then);

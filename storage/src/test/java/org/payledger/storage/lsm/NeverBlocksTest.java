@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -13,6 +15,7 @@ import org.payledger.ledger.store.Keys;
 import org.payledger.ledger.store.Slice;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
+import org.payledger.runtime.Loop;
 import org.payledger.storage.DurableStore;
 
 /** The loop that owns a store neither touches the disk nor waits for it. */
@@ -50,6 +53,29 @@ class NeverBlocksTest {
         node.settle(store);
         assertThat(store.hasRoom(() -> {})).isTrue();
         assertThat(node.machine.disk().usesOnLoops()).isZero();
+    }
+
+    @Test
+    void flushesGetTheLoopsPriorityBeforeTheyStopTheWriterAndOnlyWhileTheyAreBehind() {
+        store.close();
+        List<Loop.Workers> used = new ArrayList<>();
+        LsmStore watched = node.open("watched", used::add);
+        for (; watched.usage().bufferBytes() < MEMORY_BYTES / 2; rows++) {
+            assertThat(watched.hasRoom(() -> {})).isTrue();
+            watched.put(Table.CLAIMS, key(rows), key(rows));
+        }
+        assertThat(watched.hasRoom(() -> {})).isTrue();
+        node.settle(watched);
+        assertThat(used).contains(Loop.Workers.URGENT);
+
+        watched.advance(1, 0, Long.MAX_VALUE);
+        assertThat(watched.hasRoom(() -> {})).isTrue();
+        node.runFor(1000);
+        assertThat(watched.hasRoom(() -> {})).isTrue();
+        used.clear();
+        watched.put(Table.CLAIMS, key(rows), key(rows));
+        node.await(watched.checkpoint(1, node.path("checkpoint")));
+        assertThat(used).containsOnly(Loop.Workers.BACKGROUND);
     }
 
     @Test

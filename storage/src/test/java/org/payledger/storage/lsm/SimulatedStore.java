@@ -1,9 +1,11 @@
 package org.payledger.storage.lsm;
 
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.payledger.runtime.Loop;
 import org.payledger.simulator.Machine;
@@ -39,6 +41,16 @@ final class SimulatedStore {
 
     LsmStore open(String name) {
         return (LsmStore) storage.open(path(name), loop);
+    }
+
+    /** @param offloaded hears which workers get each piece of the store's work */
+    LsmStore open(String name, Consumer<Loop.Workers> offloaded) {
+        Loop watched = (Loop) Proxy.newProxyInstance(Loop.class.getClassLoader(), new Class<?>[]{Loop.class},
+                (_, method, arguments) -> {
+                    if (method.getName().equals("offload")) offloaded.accept((Loop.Workers) arguments[0]);
+                    return method.invoke(loop, arguments);
+                });
+        return (LsmStore) storage.open(path(name), watched);
     }
 
     void runUntil(BooleanSupplier done) {
