@@ -18,6 +18,9 @@ import org.payledger.storage.files.Disk;
 
 /** Turns a backup's cut into the first state of a restored shard, before any node has seen it. */
 public final class RestoredShard {
+    /** Shard 0's register with the time of the backup that it was last restored from, in microseconds. */
+    public static final String LATEST_REGISTER = "restored/latest";
+
     private static final long MEMORY_BYTES = 32 << 20;
     private static final Codec<Register> REGISTER = Codec.of(Register.class);
 
@@ -38,7 +41,11 @@ public final class RestoredShard {
             Header.advanceClock(store, rules, timeMicros);
             LostClaims.restartCount(store);
             LostClaims.noteRestore(store, timeMicros);
-            if (shard == 0) turnApiKeysOff(store);
+            if (shard == 0) {
+                turnApiKeysOff(store);
+                store.put(Table.REGISTERS, RowKeys.register(LATEST_REGISTER),
+                        REGISTER.encode(new Register(1, Codec.of(Long.class).encode(timeMicros))));
+            }
             Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();
         } finally {

@@ -28,8 +28,13 @@ public interface EventList {
      *
      * @param next the cursor of the next page, if there is one
      * @param date the processor's own time when it answered, if it says
+     * @param overruns whether they may be from outside the window, so that a narrower one would have no fewer
      */
-    record Page(List<Listed> events, @Nullable String next, @Nullable Instant date) {}
+    record Page(List<Listed> events, @Nullable String next, @Nullable Instant date, boolean overruns) {
+        public Page(List<Listed> events, @Nullable String next, @Nullable Instant date) {
+            this(events, next, date, false);
+        }
+    }
 
     /** One event of a page. Only {@link #apply} may fail, however malformed it is. */
     interface Listed {

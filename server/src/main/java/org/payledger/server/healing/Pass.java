@@ -17,7 +17,10 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Register;
+import org.payledger.server.backup.RestoredShard;
 import org.payledger.server.healing.Bookmark.Position;
 import org.payledger.server.healing.EventList.Listed;
 import org.payledger.server.healing.EventList.Page;
@@ -210,6 +213,7 @@ final class Pass implements Runnable {
     }
 
     private void resume() throws InterruptedException, ExecutionException {
+        if (list.isRememberedByFirstShard() && !plan.undeliveredOnly) listAccountsLostInRestore();
         trail.load();
         Position position = bookmark.load();
         long first = now() - plan.backfillSeconds;
@@ -245,10 +249,20 @@ final class Pass implements Runnable {
     private void listForgottenAccounts(List<Losses.Loss> known) throws InterruptedException, ExecutionException {
         for (Losses.Loss loss : known) {
             if (loss.shard() != 0 || trail.startFor(List.of(loss)).isEmpty()) continue;
-            flagGap("forced quorum " + loss.forcedQuorums() + " of shard 0 may have lost connected accounts that were"
-                    + " first heard from after " + Instant.ofEpochSecond(loss.afterMicros() / 1_000_000)
-                    + "; if there are any, add them to connected_accounts or reconcile their reports");
+            listForgottenAccounts("forced quorum " + loss.forcedQuorums() + " of shard 0", loss.afterMicros());
         }
+    }
+
+    /** Each leader lists it again, which changes nothing even once it has been closed. */
+    private void listAccountsLostInRestore() throws InterruptedException, ExecutionException {
+        Register restored = host.ledger().call(gateway -> gateway.register(RestoredShard.LATEST_REGISTER)).get();
+        if (restored.version() > 0) listForgottenAccounts("a restore", Codec.of(Long.class).decode(restored.value()));
+    }
+
+    private void listForgottenAccounts(String loss, long afterMicros) throws InterruptedException, ExecutionException {
+        flagGap(loss + " may have lost connected accounts that were first heard from after "
+                + Instant.ofEpochSecond(afterMicros / 1_000_000)
+                + "; if there are any, add them to connected_accounts or reconcile their reports");
     }
 
     private void save() throws InterruptedException, ExecutionException {

@@ -29,6 +29,8 @@ final class Reading {
     /** Whether even a page of one event is too large to read. */
     boolean blocked;
 
+    /** Those of the events that may be from outside the window. */
+    private long overrun;
     private long largestPage = Integer.MAX_VALUE;
 
     private Reading(Window window, boolean isRepeat, boolean isLast) {
@@ -50,7 +52,7 @@ final class Reading {
     }
 
     boolean isTooWide() {
-        return !finished && (events > MAX_EVENTS || blocked) && seconds() > 1 && !isRepeat;
+        return !finished && (events - overrun > MAX_EVENTS || blocked) && seconds() > 1 && !isRepeat;
     }
 
     /** How many events to ask for next. */
@@ -71,6 +73,7 @@ final class Reading {
     void restart() {
         cursor = null;
         events = 0;
+        overrun = 0;
         lostEvents = 0;
     }
 
@@ -78,6 +81,7 @@ final class Reading {
         if (cursor != null && cursor.equals(page.next())) throw Problem.unavailable("the list repeats its cursor");
         if (page.date() != null) listedAt = Math.min(listedAt, page.date().getEpochSecond());
         events += page.events().size();
+        if (page.overruns()) overrun += page.events().size();
         cursor = page.next();
         finished = cursor == null;
         largestPage = Math.min(Integer.MAX_VALUE, 2 * largestPage);

@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -156,7 +157,17 @@ record Adjustment(String id, Fact.@Nullable Type type, long amount, String curre
                 StripeMoney.capped(reinstated + givenBack), request, time, origin);
     }
 
-    /** What this and another event that says the same tell together. A dispute's states are ordered by their latest times. */
+    /** The same on top of those of some dismissals that it outlasts. */
+    Adjustment after(List<Adjustment> dismissals) {
+        return after(dismissals.stream().filter(this::outlasts).mapToLong(Adjustment::amount).max().orElse(0));
+    }
+
+    /** This dismissal, giving back another amount in all. */
+    Adjustment ofAll(long givenBack) {
+        return new Adjustment(id, type, givenBack, currency, givenBack, request, time, origin);
+    }
+
+    /** What this and another event of the same state tell together. A dispute's states are ordered by their latest times. */
     Adjustment join(Adjustment same) {
         return new Adjustment(id, type, amount, currency, reinstated, request,
                 isRefund() ? time : Math.max(time, same.time), origin).learning(same.origin);

@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,13 +23,16 @@ import org.payledger.server.stripe.Adjustments.Verdict;
  * What is remembered of one charge, so that its events mean the same in any order. One thread uses it.
  *
  * <p>Its writes and the ledger's are separate, and either may be the last before a crash. So an entry is marked as
- * {@code sent} before the ledger hears of it, and stops being {@code owed} only afterwards.
+ * {@code sent} before the ledger hears of it, and stops being {@code owed} only afterwards. A forced quorum may take
+ * either back without the other, so each event repeats all that the ledger was told.
  */
 final class ChargeFile {
     /** Each event rewrites the file, so its size is bounded. */
     static final int MAX_ENTRIES = 500;
 
     private static final int FORMAT = 1;
+    /** Release 0.4.0 refuses it. That release would take a withdrawal for what a dismissal has given back. */
+    private static final int FORMAT_WITH_DISMISSAL = 2;
 
     /**
      * @param owed whether the ledger may still lack it, although its event was acknowledged
@@ -62,13 +66,17 @@ final class ChargeFile {
     ChargeState state;
     RefundNotes notes;
     final List<String> listed;
+    /** The exceptions that no longer hold, the latest first. A withdrawal may be lost, so each event repeats it. */
+    List<String> settled;
     /** A key that the charge has moved away from, and under which it may not have failed yet, or empty. */
     String leftKey;
 
     private final List<Entry> entries;
 
     ChargeFile(String account, String id, Stored stored) {
-        if (stored.format != FORMAT) throw new IllegalStateException("a charge's file has format " + stored.format);
+        if (stored.format != FORMAT && stored.format != FORMAT_WITH_DISMISSAL) {
+            throw new IllegalStateException("a charge's file has format " + stored.format);
+        }
         this.account = account;
         this.id = id;
         name = stored.name;
@@ -79,6 +87,7 @@ final class ChargeFile {
         Margin margin = Margin.of(stored.entries);
         notes = margin.notes();
         leftKey = margin.leftKey();
+        settled = margin.settled();
         entries = new ArrayList<>(stored.entries);
         entries.removeIf(Margin::isIn);
         listed = new ArrayList<>(margin.listed());
@@ -89,15 +98,21 @@ final class ChargeFile {
     Stored stored() {
         List<String> kept = listed.stream().limit(MAX_ENTRIES).toList();
         var margin = new Margin(notes, kept.stream().filter(not(Complaints::isKnownToEarlierRelease)).toList(),
-                leftKey);
-        return new Stored(FORMAT, name, payment, vouched, fetched, state,
+                settled.stream().limit(MAX_ENTRIES).toList(), leftKey);
+        return new Stored(sentDismissals().isEmpty() ? FORMAT : FORMAT_WITH_DISMISSAL, name, payment, vouched, fetched,
+                state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
                 kept.stream().filter(Complaints::isKnownToEarlierRelease).toList());
     }
 
-    /** Notes exceptions before they are listed. Returns whether any is new. */
+    /** Notes all that hold, before they are listed. Returns whether that has changed. */
     boolean list(List<String> complaints) {
-        return listed.addAll(complaints.stream().filter(not(listed::contains)).toList());
+        if (Set.copyOf(listed).equals(Set.copyOf(complaints))) return false;
+        settled = Stream.concat(listed.stream(), settled.stream()).distinct().filter(not(complaints::contains))
+                .toList();
+        listed.clear();
+        listed.addAll(complaints);
+        return true;
     }
 
     /** Adds what an object says of the charge and its adjustments. Its name is the caller's to judge. */
@@ -107,6 +122,9 @@ final class ChargeFile {
             long givenBack = added.isDismissal() ? givenBackBeforeReopening(added) : 0;
             if (givenBack > 0) add(added.after(givenBack));
             add(added);
+            // A report from between two dismissals has been ended, however late it comes.
+            if (added.isDismissal())
+                change(one -> one.isDismissal() && one.id().equals(added.id()) ? one.join(added) : one);
         }
     }
 
@@ -117,7 +135,6 @@ final class ChargeFile {
             entries.add(new Entry(added, owed, false));
             return;
         }
-        // It is delivered again, since only the ledger knows what a restore or a forced quorum has lost.
         entries.replaceAll(entry -> entry.adjustment.saysSameAs(added)
                 ? new Entry(entry.adjustment.join(added), owed || entry.sent, entry.sent)
                 : entry);
@@ -147,21 +164,44 @@ final class ChargeFile {
                 });
     }
 
-    /** The dismissals of disputes that the file knows nothing else of. */
-    List<Adjustment> loneDismissals() {
-        Adjustments verdicts = adjustments();
-        return all().stream().filter(one -> one.isDismissal() && verdicts.standsAlone(one)).toList();
+    /** Adds what only the ledger has of the disputes that have been dismissed. */
+    void recallDisputes(List<PaymentView.Line> lines) {
+        for (PaymentView.Line line : lines) {
+            Fact fact = line.fact();
+            Adjustment dismissal = all().stream().filter(one -> one.isDismissal() && one.id().equals(fact.id()))
+                    .max(Comparator.comparingLong(Adjustment::time)).orElse(null);
+            if (dismissal == null || !fact.type().isDispute() || fact.type() == Fact.Type.DISPUTE_WON) continue;
+            if (!adjustments().standsAlone(dismissal)) {
+                if (!isFull()) recallGivenBack(line, dismissal);
+            } else if (fact.type() == Fact.Type.DISPUTE_OPENED) {
+                entries.add(new Entry(Adjustment.recalled(fact.id(), line, dismissal.currency()), false, false));
+            }
+        }
     }
 
-    /** Adds the open disputes that only the ledger has, and that have been dismissed. */
-    void recallDisputes(List<PaymentView.Line> lines) {
-        for (Adjustment dismissal : loneDismissals()) {
-            lines.stream()
-                    .filter(line -> line.fact().type() == Fact.Type.DISPUTE_OPENED
-                            && line.fact().id().equals(dismissal.id()))
-                    .forEach(line -> entries.add(
-                            new Entry(Adjustment.recalled(dismissal.id(), line, dismissal.currency()), false, false)));
-        }
+    /**
+     * If the ledger has more of a dispute than the file would tell it, the file has lost a dismissal that was sent. Later
+     * reports must still count on top of that.
+     */
+    private void recallGivenBack(PaymentView.Line line, Adjustment dismissal) {
+        List<Adjustment> reports = all().stream().filter(one -> one.id().equals(dismissal.id())).toList();
+        List<Adjustment> dismissals = sentDismissals();
+        Adjustments verdicts = adjustments();
+        List<Adjustment> told = reports.stream()
+                .filter(one -> verdicts.of(one) == Verdict.COUNTS || dismissals.contains(one))
+                .map(one -> one.after(dismissals)).toList();
+        if (line.reinstated() == 0 || surplus(line, told) <= 0) return;
+        List<Adjustment> later = reports.stream().filter(one -> one.outlasts(dismissal)).toList();
+        Adjustment lost = dismissal
+                .ofAll(later.isEmpty() ? line.fact().amount() : Math.min(line.reinstated(), surplus(line, later)));
+        entries.removeIf(entry -> entry.adjustment.saysSameAs(lost));
+        entries.add(new Entry(lost, false, true));
+    }
+
+    /** By how much the ledger's sums for a dispute exceed those of some reports. */
+    private static long surplus(PaymentView.Line line, List<Adjustment> reports) {
+        return Math.max(line.fact().amount() - reports.stream().mapToLong(Adjustment::amount).max().orElse(0),
+                line.reinstated() - reports.stream().mapToLong(Adjustment::reinstated).max().orElse(0));
     }
 
     /** Those that the ledger has never been told of. */
@@ -259,7 +299,7 @@ final class ChargeFile {
         entries.replaceAll(entry -> entry.adjustment.equals(refund) ? new Entry(refund, entry.owed, true) : entry);
     }
 
-    /** What the ledger must be told now. It marks those entries as sent. */
+    /** All that the ledger must have now. It marks those entries as sent. */
     List<Notice> send() {
         if (name == null) return List.of();
         Adjustments verdicts = adjustments();
@@ -272,11 +312,9 @@ final class ChargeFile {
                 one.voided().notice(charge(one.currency())).ifPresent(notices::add);
                 notes = notes.takingBack(one.id());
             }
-            boolean due = entry.owed || (one.isDismissal() && !entry.sent);
-            if (verdict != Verdict.COUNTS || !due) return entry;
-            long givenBack = dismissals.stream().filter(one::outlasts).mapToLong(Adjustment::amount).max().orElse(0);
-            one.after(givenBack).notice(charge(one.currency())).ifPresent(notices::add);
-            return new Entry(one, true, true);
+            if (verdict != Verdict.COUNTS || !(entry.owed || entry.sent || one.isDismissal())) return entry;
+            one.after(dismissals).notice(charge(one.currency())).ifPresent(notices::add);
+            return entry.sent ? entry : new Entry(one, true, true);
         });
         return notices;
     }

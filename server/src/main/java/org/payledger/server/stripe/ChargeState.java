@@ -1,5 +1,6 @@
 package org.payledger.server.stripe;
 
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import org.payledger.ledger.model.Charge;
@@ -7,7 +8,7 @@ import org.payledger.ledger.model.Notice;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What events say of a charge itself. Every field only grows, so they may be joined in any order. Amounts are in ISO
+ * What events say of a charge itself. They may be joined in any order. Amounts are in ISO
  * minor units, and a number that is not known is 0.
  *
  * @param currency empty until some event has described the charge
@@ -23,6 +24,11 @@ record ChargeState(String currency, long amount, long captured, long created, St
     /** Stripe books these when it submits them, and learns days later whether they were paid. */
     private static final Set<String> DEBITS = Set.of("ach_debit", "acss_debit", "au_becs_debit", "bacs_debit",
             "nz_bank_account", "payto", "sepa_debit", "sofort", "us_bank_account");
+
+    /** An authorisation may be lowered, so its amount at a capture supersedes any from before. */
+    private static final Comparator<ChargeState> BY_AMOUNT = Comparator
+            .comparing((ChargeState state) -> state.captured > 0 && state.amount > 0)
+            .thenComparingLong(ChargeState::amount);
 
     /** Stored by ordinal. A later constant supersedes an earlier one. */
     enum Stage {
@@ -119,7 +125,8 @@ record ChargeState(String currency, long amount, long captured, long created, St
     }
 
     ChargeState join(ChargeState other) {
-        return new ChargeState(currency.isEmpty() ? other.currency : currency, Math.max(amount, other.amount),
+        return new ChargeState(currency.isEmpty() ? other.currency : currency,
+                BY_AMOUNT.compare(this, other) >= 0 ? amount : other.amount,
                 Math.max(captured, other.captured),
                 created == 0 || (other.created != 0 && other.created < created) ? other.created : created,
                 stage.compareTo(other.stage) >= 0 ? stage : other.stage, declined || other.declined,

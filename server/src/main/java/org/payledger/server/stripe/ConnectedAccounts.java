@@ -31,12 +31,14 @@ final class ConnectedAccounts {
     private static final Codec<Stored> CODEC = Codec.of(Stored.class);
     /** An account may have been dropped meanwhile, or lost with a forced quorum. */
     private static final Duration RECHECK = Duration.ofHours(1);
+    /** An account is dropped only once no node can still believe that it is enrolled. */
+    static final Duration PATIENCE = RECHECK.multipliedBy(2);
 
     /**
      * Times are epoch seconds, or {@link #UNSET}.
      *
      * @param joined the window that has this second also reads all that the account has missed
-     * @param refused the end of the first window of its present lapse
+     * @param refused when its present lapse began: by the clock, or for a listed account the end of its first window
      */
     private record Account(String id, long joined, long refused) {
         Account(String id) {
@@ -85,6 +87,7 @@ final class ConnectedAccounts {
                 if (roster.accounts.keySet().stream().filter(id -> !isListed(id)).count() < MAX_UNLISTED) {
                     roster.accounts.putIfAbsent(account, new Account(account));
                 }
+                roster.accounts.computeIfPresent(account, (id, old) -> old.refused == UNSET ? old : new Account(id));
             });
             if (!after.accounts.containsKey(account)) {
                 listGap(ledger, account, "healing does not read its events, since it reads too many other accounts;"
@@ -125,11 +128,12 @@ final class ConnectedAccounts {
         return joins ? new Window(roster.start, Window.NO_END, false) : window;
     }
 
-    /** Notes that Stripe has refused a window of a listed account. Returns the end of the first that it refused. */
+    /** Notes that Stripe has refused a window of an account. Returns when its lapse began. */
     long noteRefusal(BackgroundGateway ledger, String id, Window window) {
+        long start = isListed(id) ? window.to() : clock.instant().getEpochSecond();
         Account account = changeAndKeep(ledger, roster -> roster.accounts.computeIfPresent(id,
-                (_, old) -> old.refused == UNSET ? new Account(id, old.joined, window.to()) : old)).accounts.get(id);
-        return account == null ? window.to() : account.refused;
+                (_, old) -> old.refused == UNSET ? new Account(id, old.joined, start) : old)).accounts.get(id);
+        return account == null ? start : account.refused;
     }
 
     /** An account that can be read again joins anew, so that its lapse is healed too. */
@@ -140,9 +144,10 @@ final class ConnectedAccounts {
         }
     }
 
-    void drop(BackgroundGateway ledger, String id) {
-        changeAndKeep(ledger, roster -> roster.accounts.remove(id));
-        enrolled.remove(id);
+    void dropIfLongRefused(BackgroundGateway ledger, String id) {
+        long limit = clock.instant().minus(PATIENCE).getEpochSecond();
+        changeAndKeep(ledger,
+                roster -> roster.accounts.computeIfPresent(id, (_, old) -> old.refused <= limit ? null : old));
     }
 
     private synchronized Roster changeAndKeep(BackgroundGateway ledger, Consumer<Roster> change) {

@@ -52,38 +52,47 @@ final class ConnectedEventList extends StripeEventList {
     }
 
     private Page readInTurn(String account, Window window, @Nullable String after, int limit) {
+        Window read = accounts.windowOf(account, window);
+        boolean joins = !read.equals(window);
         Page page;
         try {
-            page = readOf(account, accounts.windowOf(account, window), after, limit).join();
+            page = readOf(account, read, after, limit).join();
         } catch (CompletionException e) {
             Problem problem = Problem.of(e);
-            if (problem.retryable() || Remote.isTooLarge(problem)) throw problem;
-            // An account that has left the platform must not stop the others. The thorough pass alone says so.
-            if (!window.undeliveredOnly()) listRefusal(account, window, problem);
+            if (joins && limit == 1 && Remote.isTooLarge(problem)) {
+                ConnectedAccounts.listGap(ledger, account, "one of its events is too large to read, so healing did not"
+                        + " read those from " + Instant.ofEpochSecond(read.from()) + " up to it; reconcile its report");
+            } else if (problem.retryable() || Remote.isTooLarge(problem)) {
+                throw problem;
+            } else if (!window.undeliveredOnly()) {
+                // An account that has left the platform must not stop the others. The thorough pass alone says so.
+                listRefusal(account, window, problem);
+            }
             return new Page(List.of(), cursorAfter(account), null);
         }
         if (!window.undeliveredOnly()) accounts.noteAnswer(ledger, account);
         return new Page(page.events(), page.next() == null ? cursorAfter(account) : account + " " + page.next(),
-                page.date());
+                page.date(), joins);
     }
 
     /**
      * A matter that was closed stays closed, so each lapse of a listed account, and each day of one, is a matter of its
-     * own. No operator can take any other account off the list, so that is dropped once its matter is durable.
+     * own. No operator can take any other account off the list, so that is dropped in the end.
      */
     private void listRefusal(String account, Window window, Problem problem) {
-        LocalDate last = dayOf(window.to() - 1);
         String cause = " The cause: " + problem.getMessage();
+        long since = accounts.noteRefusal(ledger, account, window);
         if (accounts.isListed(account)) {
-            Instant lapse = Instant.ofEpochSecond(accounts.noteRefusal(ledger, account, window));
-            dayOf(window.from()).datesUntil(last.plusDays(1))
+            Instant lapse = Instant.ofEpochSecond(since);
+            dayOf(window.from()).datesUntil(dayOf(window.to() - 1).plusDays(1))
                     .forEach(day -> ConnectedAccounts.listGap(ledger, account,
                             "healing cannot read its events of " + day + ", and has been refused since those up to "
                                     + lapse + "; reconcile its report once that day is over." + cause));
         } else {
-            ConnectedAccounts.listGap(ledger, account, "healing was refused its events on " + last
-                    + ", and reads none until another is delivered; reconcile its report." + cause);
-            accounts.drop(ledger, account);
+            ConnectedAccounts.listGap(ledger, account, "healing was refused its events on " + dayOf(since)
+                    + ". If that lasts for " + ConnectedAccounts.PATIENCE.toHours()
+                    + " hours, it reads none until another is delivered; reconcile its report." + cause);
+            accounts.dropIfLongRefused(ledger, account);
         }
     }
 

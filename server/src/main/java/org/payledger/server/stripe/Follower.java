@@ -2,9 +2,12 @@ package org.payledger.server.stripe;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
@@ -30,11 +33,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
+            if (sighting.endsIntentThatLeft(file)) return follow(sighting.withoutCharge());
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
             file.notes = file.notes.with(sighting, event);
-            agrees &= naming.add(sighting.name());
+            agrees &= naming.add(sighting.nameFor(file));
             agrees &= lookUp(file, naming, sighting);
             List<Notice> notices = file.send();
             if (!opened.save()) continue;
@@ -42,15 +46,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             agrees &= naming.finishMove();
             Result result = deliver(file, naming, notices);
             List<String> complaints = complaints(file);
-            if (file.list(complaints) && !opened.save()) continue;
-
-            flag(file, complaints);
-            List<String> settled = file.listed.stream().filter(one -> !complaints.contains(one)).toList();
-            withdraw(file, settled);
-            file.listed.removeAll(settled);
+            boolean changed = file.list(complaints);
             file.delivered();
-            // If another node came between, it repeats the rest of this work, which is harmless.
-            if (!opened.save()) withdrawSettled(file, List.of());
+            boolean overtaken = !opened.save();
+            if (overtaken && changed) continue;
+
+            restate(file, overtaken);
             if (file.vouched && !event.account().isEmpty() && api.remote() != null)
                 connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
@@ -66,9 +67,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
     private void complainOf(Charge charge, String complaint) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, charge.account(), charge.id());
-            opened.file.list(List.of(complaint));
+            opened.file.list(Stream.concat(opened.file.listed.stream(), Stream.of(complaint)).distinct().toList());
             if (!opened.save()) continue;
-            flag(opened.file, List.of(complaint));
+            restate(opened.file, false);
             return;
         }
         throw contended();
@@ -128,7 +129,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     private void addFetched(ChargeFile file, Stream<JsonNode> refunds) {
         file.add(new Sighting(file.id, null, ChargeState.UNKNOWN,
-                refunds.flatMap(refund -> Adjustment.ofRefund(refund, event.fetched()).stream()).toList(), null));
+                refunds.flatMap(refund -> Adjustment.ofRefund(refund, event.fetched()).stream()).toList(), null, ""));
     }
 
     private List<String> complaints(ChargeFile file) {
@@ -152,27 +153,33 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         }).max(Comparator.naturalOrder()).orElse(Result.IGNORED);
     }
 
-    private void flag(ChargeFile file, List<String> complaints) {
-        if (complaints.isEmpty()) return;
-        complaints.stream().map(one -> ledger.call(gateway -> gateway.flag(Complaints.kindOf(one), subject(file), one)))
-                .toList().forEach(CompletableFuture::join);
-        // Another node may have settled one just before it was listed.
-        if (!file.id.isEmpty()) withdrawSettled(file, complaints);
+    /**
+     * Makes the list of exceptions agree with a file. Another node may be doing so by a later one, and may have come
+     * first, so it goes on until the file has stayed the same.
+     */
+    private void restate(ChargeFile first, boolean overtaken) {
+        if (!overtaken && first.listed.isEmpty() && first.settled.isEmpty()) return;
+        ChargeFile file = first;
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            String subject = subject(file);
+            forEach(file.listed, (gateway, one) -> gateway.flag(Complaints.kindOf(one), subject, one));
+            forEach(file.settled, (gateway, one) -> gateway.withdraw(Complaints.kindOf(one), subject, one));
+            if (file.id.isEmpty()) return;
+            ChargeFile latest = files.open(ledger, file.account, file.id).file;
+            if (latest.isFull()) return;
+            // One that the file lacks is left to the node that is about to note it.
+            latest.list(complaints(latest).stream().filter(latest.listed::contains).toList());
+            if (Set.copyOf(latest.listed).equals(Set.copyOf(file.listed)) && file.settled.containsAll(latest.settled)) {
+                return;
+            }
+            file = latest;
+        }
+        throw contended();
     }
 
-    /** Judges by the file as it is now: its own exceptions, and some more. */
-    private void withdrawSettled(ChargeFile file, List<String> more) {
-        ChargeFile latest = files.open(ledger, file.account, file.id).file;
-        if (latest.isFull()) return;
-        List<String> standing = complaints(latest);
-        withdraw(file, Stream.concat(latest.listed.stream(), more.stream()).distinct()
-                .filter(one -> !standing.contains(one)).toList());
-    }
-
-    private void withdraw(ChargeFile file, List<String> complaints) {
-        complaints.stream()
-                .map(one -> ledger.call(gateway -> gateway.withdraw(Complaints.kindOf(one), subject(file), one)))
-                .toList().forEach(CompletableFuture::join);
+    private void forEach(List<String> complaints, BiFunction<Gateway, String, CompletableFuture<Void>> call) {
+        complaints.stream().map(one -> ledger.call(gateway -> call.apply(gateway, one))).toList()
+                .forEach(CompletableFuture::join);
     }
 
     private String subject(ChargeFile file) {

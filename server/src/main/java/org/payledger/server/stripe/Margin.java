@@ -13,10 +13,11 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  * file, but it keeps a refund that has moved nothing, and makes nothing of it. So this is stored as such a refund's id.
  *
  * @param listed the exceptions that may be open, of the kinds that only this release can judge
+ * @param settled see {@link ChargeFile#settled}
  * @param leftKey see {@link ChargeFile#leftKey}
  */
-record Margin(RefundNotes notes, List<String> listed, String leftKey) {
-    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), "");
+record Margin(RefundNotes notes, List<String> listed, List<String> settled, String leftKey) {
+    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), "");
 
     private static final Codec<Margin> CODEC = Codec.of(Margin.class);
 

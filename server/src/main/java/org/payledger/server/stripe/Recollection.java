@@ -15,7 +15,7 @@ import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.server.routing.BackgroundGateway;
 
-/** Tells a charge's file what the ledger had before the file was begun, as under an earlier release. Its calls block. */
+/** Tells a charge's file what only the ledger has, as after an earlier release or a forced quorum. Its calls block. */
 record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     private static final int PAGE_ROWS = 1000;
 
@@ -55,7 +55,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
     }
 
     void recallDisputes() {
-        if (!file.loneDismissals().isEmpty()) file.recallDisputes(lines());
+        if (file.all().stream().anyMatch(Adjustment::isDismissal)) file.recallDisputes(lines());
     }
 
     /**

@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -11,9 +12,13 @@ import tools.jackson.databind.JsonNode;
  *
  * @param charge the charge's id, or empty if the object names none
  * @param turn how the object stands, if it is a refund
+ * @param intent the object's id, if it is an intent, or empty
  */
 record Sighting(String charge, @Nullable PaymentName name, ChargeState state, List<Adjustment> adjustments,
-        RefundNotes.@Nullable Turn turn) {
+        RefundNotes.@Nullable Turn turn, String intent) {
+    private static final Set<String> BETWEEN_CHARGES = Set.of("requires_payment_method", "requires_confirmation",
+            "requires_action");
+
     /** The objects that can move a payment's money. */
     enum Kind {
         DISPUTE("disputes"), REFUND("refunds"), CHARGE("charges"), INTENT("payment_intents");
@@ -50,13 +55,30 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
                 && (name == null || charge.isEmpty() || state.currency().isEmpty());
     }
 
+    /** Whether it is the failure of an intent that has been given to another payment since that charge was declined. */
+    boolean endsIntentThatLeft(ChargeFile file) {
+        return !intent.isEmpty() && !intent.equals(charge) && state.failed() && file.state.declined() && name != null
+                && file.name != null && !name.equals(file.name);
+    }
+
+    /** The same as an attempt of its own. */
+    Sighting withoutCharge() {
+        return new Sighting(intent, name, state, adjustments, turn, intent);
+    }
+
+    /** A decline moves nothing, and may bear an earlier or a later label of its intent, so it relabels nothing. */
+    @Nullable
+    PaymentName nameFor(ChargeFile file) {
+        return file.name != null && state.declined() && !state.failed() ? null : name;
+    }
+
     private static Sighting ofCharge(JsonNode charge, Envelope event) {
         PaymentName name = PaymentName.in(charge);
         // API versions before 2022-11-15 embed the latest refunds.
         return new Sighting(Envelope.idOf(charge), name == null ? PaymentName.in(charge.path("payment_intent")) : name,
                 ChargeState.ofCharge(charge, event), charge.at("/refunds/data").valueStream()
                         .flatMap(refund -> Adjustment.ofRefund(refund, event).stream()).toList(),
-                null);
+                null, "");
     }
 
     private static Sighting ofIntent(JsonNode intent, Envelope event) {
@@ -66,7 +88,12 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         if (charge.isEmpty()) charge = Envelope.idOf(intent.at("/charges/data/0"));
         // An intent can end with no charge at all. That is an attempt of its own, and must not end another.
         if (charge.isEmpty() && state.failed()) charge = Envelope.idOf(intent);
-        return new Sighting(charge, PaymentName.in(intent), state, List.of(), null);
+        // Until the next attempt has made a charge, the latest is that of the attempt before.
+        if (BETWEEN_CHARGES.contains(intent.path("status").stringValue("")) && !state.declined()
+                && state.stage() == ChargeState.Stage.AUTHORIZED) {
+            charge = "";
+        }
+        return new Sighting(charge, PaymentName.in(intent), state, List.of(), null, Envelope.idOf(intent));
     }
 
     private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, RefundNotes.@Nullable Turn turn,
@@ -74,8 +101,8 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         JsonNode reference = object.path("charge");
         Sighting charge = reference.isObject()
                 ? ofCharge(reference, event.fetched())
-                : new Sighting(Envelope.idOf(reference), null, ChargeState.UNKNOWN, List.of(), null);
+                : new Sighting(Envelope.idOf(reference), null, ChargeState.UNKNOWN, List.of(), null, "");
         return new Sighting(charge.charge, charge.name == null ? PaymentName.in(object) : charge.name, charge.state,
-                adjustments, turn);
+                adjustments, turn, "");
     }
 }

@@ -1,5 +1,6 @@
 package org.payledger.server.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,10 +9,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Register;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
+import org.payledger.ledger.store.Table;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 
@@ -38,6 +43,24 @@ final class RestoredShardTest {
         try (DurableStore store = open("new")) {
             store.restore(cut);
             assertThat(enter(store, asOf + TimeUnit.DAYS.toMicros(30))).isEqualTo(asOf + 1);
+        }
+    }
+
+    @Test
+    void shard0KnowsTheTimeOfItsLatestRestore() throws IOException {
+        Path cut = root.resolve("cut");
+        try (DurableStore store = open("old")) {
+            enter(store, LAST_ENTRY);
+            store.export(cut).join();
+        }
+        RestoredShard.prepare(0, cut, RULES, LAST_ENTRY + 1, random);
+        RestoredShard.prepare(0, cut, RULES, LAST_ENTRY + 2, random);
+
+        try (DurableStore store = open("new")) {
+            store.restore(cut);
+            byte[] row = requireNonNull(store.get(Table.REGISTERS, RowKeys.register(RestoredShard.LATEST_REGISTER)));
+            assertThat(Codec.of(Long.class).decode(Codec.of(Register.class).decode(row).value()))
+                    .isEqualTo(LAST_ENTRY + 2);
         }
     }
 

@@ -225,7 +225,7 @@ final class Sale {
         return stripe.book(category, amount, intent.getCurrency());
     }
 
-    private Sale tell(String event, String status) {
+    Sale tell(String event, String status) {
         intent.setStatus(status);
         stripe.emit("payment_intent." + event, intent);
         return this;

@@ -15,8 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.model.Register;
 import org.payledger.ledger.shard.RuleVersion;
 import tools.jackson.databind.JsonNode;
 
@@ -248,16 +246,9 @@ class StripeBouncesTest extends StripeScript {
         expect("failed 0", "excess");
 
         // That release keeps its own fields and every entry, and forgets each exception that it would not list itself.
-        String name = "stripe/charge//" + sale.charge.getId();
-        int shard = Math.floorMod(name.hashCode(), 2);
-        Register saved = rig.background.call(gateway -> gateway.register(shard, name)).join();
-        Codec<ChargeFile.Stored> codec = Codec.of(ChargeFile.Stored.class);
-        ChargeFile.Stored file = codec.decode(saved.value());
-        byte[] rewritten = codec.encode(new ChargeFile.Stored(file.format(), file.name(), file.payment(),
-                file.vouched(), file.fetched(), file.state(), file.entries(), List.of()));
-        assertThat(
-                rig.background.call(gateway -> gateway.compareAndSet(shard, name, saved.version(), rewritten)).join())
-                .isPresent();
+        ChargeFile.Stored file = rig.file(sale);
+        rig.replaceFile(sale, new ChargeFile.Stored(file.format(), file.name(), file.payment(), file.vouched(),
+                file.fetched(), file.state(), file.entries(), List.of()));
 
         sale.finish(refund, false);
         rig.push();
@@ -278,6 +269,19 @@ class StripeBouncesTest extends StripeScript {
         rig.push();
         rig.send(late.getOrDefault(true, List.of()));
         expect("succeeded 7000", "contradiction");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 8000, 6000", "false, 8000, 6000", "true, 7000, 5000", "false, 7000, 5000"})
+    void whatAnAuthorisationWasLoweredByIsNoRestOfItsCapture(boolean withApi, long captured, long kept)
+            throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().authorize();
+        sale.intent.setAmount(8_000L);
+        sale.charge.setAmount(8_000L);
+        (captured == 8_000 ? sale.capture(captured) : sale.captureWithOldSdk(captured)).refund(2_000);
+        rig.push();
+        expect("succeeded " + kept);
     }
 
     private static Map<String, String> labelFor(String recordedUnder) {

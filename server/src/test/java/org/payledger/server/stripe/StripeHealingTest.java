@@ -25,7 +25,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Janitor;
+import org.payledger.server.backup.RestoredShard;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.config.StripeConfig;
 import org.payledger.server.healing.EventList;
@@ -55,8 +57,12 @@ class StripeHealingTest {
     }
 
     private Healer healer(EventList list) {
-        return new Healer(list, HealingConfig.DEFAULT, new Healer.Host(rig.background, () -> true,
-                () -> Instant.now().plusSeconds(skipped.get()), new SimpleMeterRegistry()));
+        return new Healer(list, HealingConfig.DEFAULT,
+                new Healer.Host(rig.background, () -> true, clock(), new SimpleMeterRegistry()));
+    }
+
+    private InstantSource clock() {
+        return () -> Instant.now().plusSeconds(skipped.get());
     }
 
     private EventList list() {
@@ -218,9 +224,68 @@ class StripeHealingTest {
         rig.answers = _ -> "403";
         int before = rig.api.requests.get();
         readOnANewNode(DAY, DAY + 10);
+        skipped.set(DAY);
         readOnANewNode(2 * DAY, 2 * DAY + 10);
-        assertThat(rig.api.requests).hasValue(before + 1);
+        readOnANewNode(3 * DAY, 3 * DAY + 10);
+        assertThat(rig.api.requests).hasValue(before + 2);
         assertThat(rig.exceptions()).singleElement().asString().contains("healing_gap", "acct_unlisted");
+    }
+
+    @Test
+    void oneThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt() {
+        long start = rig.account.second;
+        saleOf("acct_unlisted", "first");
+        rig.answers = _ -> "403";
+        readOnANewNode(start, start + 1);
+        rig.answers = rig.account::answer;
+        saleOf("acct_unlisted", "second").refund(300);
+        readOnANewNode(start + 1, start + 100);
+        assertThat(rig.state("second")).isEqualTo("succeeded 200");
+    }
+
+    @Test
+    void norIsItDroppedWhileANodeBelievesThatItIsEnrolled() {
+        long start = rig.account.second;
+        Sale sale = saleOf("acct_unlisted", "first");
+        rig.answers = _ -> "403";
+        readOnANewNode(start, start + 1);
+        skipped.set(DAY);
+        new ConnectedAccounts(Set.of(), clock()).enrol(rig.background, "acct_unlisted");
+        readOnANewNode(start + 1, start + 2);
+        rig.answers = rig.account::answer;
+        sale.refund(300);
+        readOnANewNode(start + 2, start + 100);
+        assertThat(rig.state("first")).isEqualTo("succeeded 200");
+    }
+
+    @Test
+    void theLongPastOfAnAccountThatJoinsIsReadOnce() throws InterruptedException {
+        rig.account.connected = StripeRig.LISTED_ACCOUNT;
+        rig.sale("k", 10_000).pay();
+        Sale unnamed = new Sale(rig.account, 500, "usd", Map.of());
+        IntStream.range(0, 4_200).forEach(_ -> unnamed.tell("payment_failed", "requires_payment_method"));
+        var beginnings = new AtomicInteger();
+        rig.answers = query -> {
+            if (query.uri().contains(StripeRig.LISTED_ACCOUNT) && !query.parameters().containsKey("created[lt]")
+                    && !query.parameters().containsKey("starting_after")) {
+                beginnings.incrementAndGet();
+            }
+            return rig.account.answer(query);
+        };
+        try (var _ = healer(connectedList())) {
+            await(() -> rig.state("k").equals("succeeded 10000") || beginnings.get() > 1);
+        }
+        assertThat(beginnings).hasValue(1);
+    }
+
+    @Test
+    void aRestoreSaysThatAccountsMayBeForgotten() throws InterruptedException {
+        rig.background.call(gateway -> gateway.compareAndSet(RestoredShard.LATEST_REGISTER, 0,
+                Codec.of(Long.class).encode(DAY * 1_000_000))).join();
+        try (var _ = healer(connectedList())) {
+            await(() -> !rig.exceptions().isEmpty());
+        }
+        assertThat(rig.exceptions()).singleElement().asString().contains("healing_gap", "restore", "1970-01-02");
     }
 
     @Test
@@ -259,7 +324,7 @@ class StripeHealingTest {
     /** Reads one window of the connected accounts, as the thorough pass would. */
     private void readOnANewNode(long from, long to, String... listed) {
         try (var stripe = new Stripe(new StripeConfig(List.of(StripeRig.SECRET), rig.api.url(), FakeProcessor.API_KEY,
-                null, null, List.of(listed)), InstantSource.system())) {
+                null, null, List.of(listed)), clock())) {
             EventList list = stripe.eventLists(rig.background).getLast();
             String cursor = null;
             do {

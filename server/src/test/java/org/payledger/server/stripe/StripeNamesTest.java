@@ -6,12 +6,15 @@ import com.stripe.model.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.shard.RuleVersion;
@@ -83,6 +86,34 @@ class StripeNamesTest extends StripeScript {
         sale.refund(3_000);
         rig.push();
         expect("succeeded 6000");
+    }
+
+    /** Until the intent makes another charge, its events name the one that failed. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void anIntentThatIsGivenToAnotherPaymentLeavesItsDeclinedChargeBehind(boolean paid, boolean bounced) {
+        for (int seed = 0; seed < 12; seed++) {
+            rig.pay("old-" + seed, 10_000);
+            rig.pay("new-" + seed, 8_000);
+            Sale sale = rig.sale("old-" + seed, 10_000);
+            if (bounced) sale.submitDebit().bounce();
+            else
+                sale.decline();
+            sale.intent.setMetadata(Map.of("payledger_key", "new-" + seed));
+            sale.intent.setAmount(8_000L);
+            sale.tell("requires_action", "requires_action");
+            if (!bounced) sale.tell("payment_failed", "requires_payment_method");
+            if (paid) sale.pay();
+            else
+                sale.cancel();
+            List<Event> events = rig.account.take();
+            if (seed > 0) Collections.shuffle(events, new Random(seed));
+            rig.send(events);
+            rig.send(events);
+            assertThat(rig.state("old-" + seed)).as("seed %d", seed).isEqualTo(bounced ? "failed 0" : "pending 10000");
+            assertThat(rig.state("new-" + seed)).as("seed %d", seed).isEqualTo(paid ? "succeeded 8000" : "failed 0");
+        }
+        assertThat(rig.exceptions()).isEmpty();
     }
 
     @Test

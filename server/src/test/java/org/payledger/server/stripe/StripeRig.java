@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.stripe.model.Event;
 import com.stripe.net.Webhook;
 import io.netty.channel.DefaultEventLoop;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
@@ -105,6 +108,21 @@ final class StripeRig implements AutoCloseable {
     /** The payment's status, and what its merchant holds. */
     String state(String key) {
         return node.get("/v1/payments?key=" + key).text("status") + " " + node.balance(key);
+    }
+
+    /** What is remembered of the latest charge of a sale on the platform's own account. */
+    ChargeFile.Stored file(Sale sale) {
+        return new ChargeFiles().open(background, "", sale.charge.getId()).file.stored();
+    }
+
+    void replaceFile(Sale sale, ChargeFile.Stored file) {
+        String name = "stripe/charge//" + sale.charge.getId();
+        int shard = Math.floorMod(name.hashCode(), 2);
+        var set = background
+                .call(gateway -> gateway.register(shard, name).thenCompose(saved -> gateway.compareAndSet(shard, name,
+                        saved.version(), Codec.of(ChargeFile.Stored.class).encode(file))))
+                .join();
+        assertThat(set).isPresent();
     }
 
     List<JsonNode> exceptions() {

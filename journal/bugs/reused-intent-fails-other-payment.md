@@ -1,0 +1,15 @@
+# A PaymentIntent that was used again failed its first payment
+
+**Found by** the tester of clients and connectors, a model.
+
+**How it showed.** A card was declined, and the shop put a new payment's label on the same intent. That raised a false `contradiction`. A cancellation failed the first payment, and left the new one pending.
+
+**Cause.** Stripe defines `latest_charge` as the latest charge that the intent has created, so it names the declined one until there is another. Each event of the intent was filed under it, and seemed to relabel it.
+
+**Fix.** An intent that waits for its customer names no charge, and a decline relabels none. If the intent ends under another label than its declined charge has, that is an attempt of its own.
+
+**Test.** `StripeNamesTest.anIntentThatIsGivenToAnotherPaymentLeavesItsDeclinedChargeBehind`.
+
+**Cost.** None.
+
+**What stays.** If the cancellation comes before the failure of an earlier bank debit, it is still taken for a relabelling. That moves no money, and is listed.

@@ -1,0 +1,154 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stripe.model.Dispute;
+import com.stripe.model.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.ledger.model.Anomaly;
+
+/** A charge's file, its payment and its exceptions may be on three shards, and a forced quorum takes only one back. */
+class StripeLossesTest extends StripeScript {
+    private static final int FACTOR = Integer.getInteger("stories", 1);
+
+    StripeLossesTest(@TempDir Path dir) throws IOException {
+        super(dir);
+    }
+
+    @Test
+    void theLabelsEventBringsBackWhatHadWaitedForIt() throws IOException {
+        restart(false, false);
+        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of()).pay();
+        sale.refund(3_000);
+        sale.withdraw(sale.inquire(2_000), "lost");
+        rig.push();
+        sale.charge.setMetadata(Map.of("payledger_key", "k"));
+        rig.account.emit("charge.updated", sale.charge);
+        List<Event> label = rig.account.take();
+        rig.send(label);
+        expect("succeeded 5000");
+
+        takeLedgerBack(sale, List.of());
+        rig.send(label);
+        expect("succeeded 5000");
+    }
+
+    @Test
+    void aSecondDismissalIsDeliveredAgain() throws IOException {
+        Sale sale = sale().pay();
+        tell(sale, "needs_response, prevented, needs_response, prevented");
+        List<Event> events = rig.account.take();
+        rig.send(events);
+
+        takeLedgerBack(sale, events.subList(0, events.size() - 1));
+        rig.send(List.of(events.getLast()));
+        expect("succeeded 10000");
+    }
+
+    /** A node that lists it late, and dies before it has looked at the file again, leaves the same behind. */
+    @Test
+    void anExceptionWhoseWithdrawalWasLostIsWithdrawnAgain() {
+        Sale sale = sale().submitDebit();
+        var refund = sale.refund(3_000);
+        sale.bounce();
+        rig.push();
+        String detail = rig.exceptions().getFirst().required("detail").asString();
+        sale.finish(refund, false);
+        List<Event> last = rig.account.take();
+        rig.send(last);
+        expect("failed 0");
+
+        rig.background.call(gateway -> gateway.flag(Anomaly.Kind.EXCESS, sale.charge.getId(), detail)).join();
+        rig.send(last);
+        expect("failed 0");
+    }
+
+    /** Some events are lost from the file, and then come again in any order, among those that are new. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            needs_response, prevented, prevented -3000                                |  7000
+            needs_response, prevented, needs_response                                 |  7000
+            needs_response, prevented, needs_response, prevented                      | 10000
+            needs_response, prevented, under_review, prevented, lost -3000            |  7000
+            lost, prevented, lost, prevented, lost, prevented                         | 10000
+            needs_response, prevented, under_review -3000, under_review 3000          | 10000
+            needs_response, prevented, under_review -3000, under_review 1000, lost -5 |  7995
+            warning_closed, under_review -3000, under_review 3000, lost -3000         |  7000
+            """)
+    void aFileThatHasLostADismissalFindsItInTheLedger(String steps, long kept) {
+        for (int seed = 0; seed < 20 * FACTOR; seed++) {
+            String key = "order-" + seed;
+            rig.pay(key, 10_000);
+            Sale sale = rig.sale(key, 10_000).pay();
+            rig.push();
+            tell(sale, steps);
+            List<Event> events = rig.account.take();
+            var random = new Random(seed * 7919L);
+            int survived = random.nextInt(events.size());
+            rig.send(events.subList(0, survived));
+            ChargeFile.Stored earlier = rig.file(sale);
+            rig.send(events.subList(survived, random.nextInt(survived, events.size()) + 1));
+
+            rig.replaceFile(sale, earlier);
+            List<Event> again = new ArrayList<>(events.subList(survived, events.size()));
+            Collections.shuffle(again, random);
+            rig.send(again);
+            assertThat(rig.node.balance(key)).as("seed %d", seed).isEqualTo(kept);
+            rig.send(events);
+            assertThat(rig.node.balance(key)).as("seed %d, repeated", seed).isEqualTo(kept);
+        }
+        assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    void aReopeningThatComesAfterItsOwnDismissalHoldsNothing() {
+        tell(sale().pay(), "lost, prevented, lost, prevented, lost, prevented");
+        List<Event> events = rig.account.take();
+        Collections.swap(events, events.size() - 1, events.size() - 2);
+        rig.send(events);
+        expect("succeeded 10000");
+    }
+
+    @Test
+    void theEarlierReleaseCannotReadAFileOnceItsDismissalHasGivenMoneyBack() {
+        Sale sale = sale().pay();
+        Dispute dispute = tell(sale, "warning_closed, needs_response");
+        rig.push();
+        assertThat(rig.file(sale).format()).isEqualTo(1);
+        sale.close(dispute, "prevented", 0);
+        rig.push();
+        assertThat(rig.file(sale).format()).isNotEqualTo(1);
+    }
+
+    /** Each step is an event of a dispute for 30.00: a status, and the balance transaction that it adds, if any. */
+    private Dispute tell(Sale sale, String steps) {
+        Dispute dispute = sale.inquire(3_000);
+        for (String step : steps.split(", ", -1)) {
+            String[] words = step.split(" ", -1);
+            if (words.length > 1) {
+                dispute.getBalanceTransactions().add(rig.account.book("dispute", Long.parseLong(words[1]), "usd"));
+            }
+            sale.step(dispute, "updated", words[0]);
+        }
+        return dispute;
+    }
+
+    /** Goes on with a ledger that has had only some events, and the file that has had all. */
+    private void takeLedgerBack(Sale sale, List<Event> survivors) throws IOException {
+        ChargeFile.Stored file = rig.file(sale);
+        restart(false, false);
+        rig.send(survivors);
+        rig.replaceFile(sale, new ChargeFile.Stored(file.format(), file.name(), id, file.vouched(), file.fetched(),
+                file.state(), file.entries(), file.listed()));
+    }
+}
