@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Home;
 import org.payledger.ledger.protocol.HomeView;
 import org.payledger.ledger.protocol.Link;
 import org.payledger.ledger.protocol.Query;
@@ -19,6 +19,8 @@ import org.payledger.ledger.protocol.Reply;
  * forced quorum has lost only that, this lets the account be opened again.
  */
 final class LostOpenings {
+    private static final int ENTRIES_PER_PAGE = 100;
+
     private final Calls calls;
     private final int shard;
     /** Accounts that are older than this lost no opening. */
@@ -34,30 +36,48 @@ final class LostOpenings {
         LostTime lostTime = new LostTime(calls, shard);
         return calls.doubts(shard).thenCombine(lostTime.exists(), (state, exists) -> exists && state.password() != null)
                 .thenCompose(applies -> applies ? lostTime.start() : completedFuture(Long.MAX_VALUE))
-                .thenAccept(start -> after = Math.max(start, Home.REDEFINED));
+                .thenAccept(start -> after = start);
     }
 
     /** @param since when the gateway began to read the home */
     CompletableFuture<Reply> check(HomeView home, long since) {
         long created = home.home().created();
-        if (home.home().openingBalance() == 0 || created <= after) return completedFuture(Reply.OK);
+        if (home.home().openingBalance() == 0 || home.home().opened() <= after) return completedFuture(Reply.OK);
         List<Integer> linked = Stream.concat(Stream.of(home.shard()), home.links().stream().map(Link::shard)).toList();
         // A home that is being mended may have yet to hear of some part.
-        return isOnAny(home.id(), linked)
+        return isOnAny(home, linked)
                 .thenCompose(found -> found
                         ? completedFuture(true)
-                        : isOnAny(home.id(), IntStream.range(0, calls.shards()).boxed().toList()))
+                        : isOnAny(home, IntStream.range(0, calls.shards()).boxed().toList()))
                 .thenCompose(found -> found
                         ? completedFuture(Reply.OK)
                         : calls.writeHome(home.id(), new Command.Dated(since, new Command.Unopen(home.id(), created)))
                                 .thenApply(Unavailable::unlessOutdated));
     }
 
-    /** An opening is the account's first entry on its shard. */
-    private CompletableFuture<Boolean> isOnAny(String account, List<Integer> shards) {
+    /** An opening is the account's first entry on its shard, unless the account was opened again. */
+    private CompletableFuture<Boolean> isOnAny(HomeView home, List<Integer> shards) {
         return Futures.all(shards, other -> calls.doubts(other)
-                .thenCompose(_ -> calls.read(other, new Query.Entries(account, 0, 0, calls.clock(), 1, null))))
-                .thenApply(pages -> pages.stream().flatMap(page -> ((Reply.Transactions) page).transactions().stream())
-                        .anyMatch(first -> first.cause() instanceof Cause.Opening));
+                .thenCompose(_ -> entries(other, new Query.Entries(home.id(), 0, 0, calls.clock(), 1, null)))
+                .thenCompose(first -> hasOpening(first) || home.home().created() > 0
+                        ? completedFuture(hasOpening(first))
+                        : isAmongEntriesOf(other, home.id(), home.home().opened(), 0)))
+                .thenApply(found -> found.contains(true));
+    }
+
+    /** Looks among the account's entries of one time, after a position. */
+    private CompletableFuture<Boolean> isAmongEntriesOf(int other, String account, long time, long position) {
+        return entries(other, new Query.Entries(account, time, position, time, ENTRIES_PER_PAGE, null))
+                .thenCompose(page -> hasOpening(page) || page.isEmpty()
+                        ? completedFuture(hasOpening(page))
+                        : isAmongEntriesOf(other, account, time, page.getLast().position()));
+    }
+
+    private CompletableFuture<List<Recorded>> entries(int other, Query.Entries query) {
+        return calls.read(other, query).thenApply(reply -> ((Reply.Transactions) reply).transactions());
+    }
+
+    private static boolean hasOpening(List<Recorded> transactions) {
+        return transactions.stream().anyMatch(made -> made.cause() instanceof Cause.Opening);
     }
 }

@@ -89,7 +89,7 @@ public final class TailCheck {
                     reply -> reply instanceof Reply.KeyClaim found && found.claim().shard() == tail.shard()
                             && found.claim().time() == time);
             case Deed.Opening(String account, long time) -> askOwner(deed, new Query.HomeOf(account, 0),
-                    reply -> reply instanceof Reply.OneHome found && found.view().home().created() == time);
+                    reply -> reply instanceof Reply.OneHome found && found.view().home().opened() == time);
         };
     }
 

@@ -117,7 +117,7 @@ public final class FrameCheck {
                 move(accept.move());
                 if (accept.source().doubt() != null) time(accept.source().doubt().after());
             }
-            case Command.Unopen unopen -> time(unopen.created());
+            case Command.Unopen unopen -> time(Math.abs(unopen.created()));
             case Command.Disown disown -> time(disown.settled());
             case Command.ResumeMove resume -> move(resume.move());
             case Command.EndMove end -> move(end.move());

@@ -5,11 +5,14 @@ import org.payledger.ledger.codec.Exact;
 /**
  * What only an account's home knows. Its debt, {@code borrowed - repaid}, mirrors the balance of {@code owed:}.
  *
- * @param created when the account came to exist
+ * @param created when the account came to exist. It is 0 for one that came back from a forced quorum with no definition. Once that
+ *        has been opened again it is minus the time of that, since its older entries keep it in every snapshot
  */
 public record Home(long created, long openingBalance, long creditLimit, Exact borrowed, Exact repaid) {
-    /** The time of creation of an account that came back from a forced quorum with no definition, and was opened again. */
-    public static final long REDEFINED = 1;
+    /** When it was given its definition and its opening balance. */
+    public long opened() {
+        return Math.abs(created);
+    }
 
     public Exact debt() {
         return borrowed.subtract(repaid);

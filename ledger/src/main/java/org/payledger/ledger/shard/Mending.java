@@ -55,8 +55,8 @@ final class Mending {
     }
 
     /** The account is no longer bare, and is still in every snapshot. */
-    static Account define(Account bare, AccountDefinition definition) {
-        bare.setHome(new Home(Home.REDEFINED, definition.openingBalance(), definition.creditLimit(),
+    static Account define(Account bare, AccountDefinition definition, long time) {
+        bare.setHome(new Home(-time, definition.openingBalance(), definition.creditLimit(),
                 bare.home().borrowed(), bare.home().repaid()));
         return bare;
     }

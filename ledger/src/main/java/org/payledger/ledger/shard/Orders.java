@@ -100,7 +100,7 @@ final class Orders {
     }
 
     private Account define(@Nullable Account bare, AccountDefinition definition) {
-        return bare == null ? book.createHome(definition) : Mending.define(bare, definition);
+        return bare == null ? book.createHome(definition) : Mending.define(bare, definition, header.clock);
     }
 
     private void useCurrency(String currency) {

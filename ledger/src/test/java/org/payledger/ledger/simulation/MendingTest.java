@@ -243,6 +243,32 @@ final class MendingTest extends ForcedLedger {
         assertThat(balance(kept.id())).isEqualTo(30);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOnceMoreIfThatOpeningIsLostToo(boolean isLost) {
+        open(RuleVersion.LATEST);
+        var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
+        world.await(gateway.createAccount(bob));
+        applied(key, new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
+        loser.loseAllBut(surviving);
+        mend();
+        applied(key("gift"), new Order.Transfer("funding:USD", bob.id(), 1, USD, Metadata.NONE));
+        int known = loser.entries();
+        world.await(gateway.createAccount(bob));
+        surviving = isLost ? known : loser.entries();
+        move(SlotMap.slotOf(bob.id()), THIRD);
+        loser.loseAllBut(surviving);
+        world.checkTail(LOSER, known);
+        // With no committed time known, an opening that survives is looked for too.
+        tend(IntStream.range(0, world.shards.size()).mapToObj(shard -> {
+            Janitor janitor = new Janitor(gateway, shard);
+            janitor.noteForcedQuorums(shard == LOSER ? 2 : 0);
+            return janitor;
+        }).toList());
+        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, !isLost));
+        assertThat(balance(bob.id())).isEqualTo(58);
+    }
+
     @Test
     void aKeyThatWasTaggedWithAnAccountBeforeResultsKeptTheirSlotsIsReplayed() {
         payUnderATagOfTheFirstReleases(shop);

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -25,6 +26,7 @@ final class Verification {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final int MENDING_WAITS = 5;
+    private static final Set<Finding.Kind> MENDABLE = Set.of(Finding.Kind.RIGHTS, Finding.Kind.KEY);
     private static final int MAX_REPORTED = 1000;
     private static final Progress NOT_BEGUN = new Progress(false, 0, 0, 0, Long.MIN_VALUE, List.of(), List.of(), null);
 
@@ -49,6 +51,8 @@ final class Verification {
             Comparator.comparingInt(Replica::shard).thenComparingInt(Replica::node));
     private final List<String> unchecked = new CopyOnWriteArrayList<>();
     private volatile Stage stage = Stage.REPLICAS;
+    /** Whether shards may have differed in ways that a mending repairs. */
+    private volatile boolean metMending;
 
     Verification(Site site, Peers peers, long job) {
         this.site = site;
@@ -71,30 +75,36 @@ final class Verification {
         });
         return new Report(reached, progress.size(), total(Progress::records), total(Progress::accounts),
                 total(Progress::keys),
-                progress.values().stream().flatMap(state -> state.findings().stream()).limit(MAX_REPORTED).toList(),
+                progress.values().stream().flatMap(state -> state.findings().stream())
+                        .filter(finding -> !metMending || !MENDABLE.contains(finding.kind())).limit(MAX_REPORTED)
+                        .toList(),
                 gaps);
     }
 
     void run() {
+        List<Integer> forcedBefore = List.of();
         try {
             Optional<SlotMap> slots = site.settledSlots();
             int shards = site.shards();
             List<Replica> replicas = IntStream.range(0, shards).boxed()
                     .flatMap(shard -> site.holders(shard).stream().map(node -> new Replica(shard, node))).toList();
             replicas.forEach(replica -> progress.put(replica, NOT_BEGUN));
+            forcedBefore = forcedQuorums();
             awaitMending();
             complete(replicas, replica -> new Question.Inspect(job, replica.shard()));
             complete(oneOfEachShard(replicas), replica -> new Question.CompareRows(job, replica.shard(),
                     site.holders(replica.shard()).stream().filter(node -> !wasRead(new Replica(replica.shard(), node)))
                             .toList()));
             stage = Stage.KEYS;
-            checkKeys(slots, shards, oneOfEachShard(replicas));
+            if (!metMending) checkKeys(slots, shards, oneOfEachShard(replicas));
+            noteForcedSince(forcedBefore);
             if (report().unchecked().isEmpty()) askAll(replicas, replica -> new Question.Settle(job, replica.shard()));
         } catch (Unchecked e) {
             unchecked.add("The keys: " + e.getMessage() + ".");
         } catch (InterruptedException | RuntimeException e) {
             unchecked.add("The verification stopped: " + e + ".");
         } finally {
+            if (!unchecked.isEmpty()) noteForcedSince(forcedBefore);
             stage = Stage.DONE;
         }
     }
@@ -106,7 +116,26 @@ final class Verification {
             Thread.sleep(LONGEST_PAUSE);
             due = unmended();
         }
+        metMending = !due.isEmpty();
         due.forEach(shard -> unchecked.add("Shard " + shard + ": it is still being mended after a forced quorum."));
+    }
+
+    /** Its mending may have ended already, after some rows had been read. */
+    private void noteForcedSince(List<Integer> before) {
+        if (metMending) return;
+        List<Integer> now = forcedQuorums();
+        for (int shard = 0; shard < Math.min(before.size(), now.size()); shard++) {
+            if (now.get(shard) <= before.get(shard)) continue;
+            metMending = true;
+            unchecked.add("Shard " + shard + ": its quorum may have been forced during the check.");
+        }
+    }
+
+    /** By shard, and 0 for one that does not answer. */
+    private List<Integer> forcedQuorums() {
+        return IntStream.range(0, site.shards())
+                .mapToObj(shard -> site.ask(gateway -> gateway.forcedQuorums(shard)).exceptionally(_ -> 0)).toList()
+                .stream().map(CompletableFuture::join).toList();
     }
 
     /** A shard that does not answer is named when its replicas are read. */

@@ -153,6 +153,25 @@ class DamageTest {
     /** A forced quorum leaves this when it loses the home's side of an opening. */
     @Test
     void aHomeThatTakesAnOpenSubAccountForRetiredIsNamed() {
+        forgetOpenSubAccounts();
+        assertThat(rig.verify().findings()).isNotEmpty()
+                .allSatisfy(finding -> assertThat(finding.sentence()).contains("for retired"));
+    }
+
+    @Test
+    void whatAMendingHasYetToRepairIsNoFinding() {
+        rig.call(gateway -> gateway.compareAndSet(1, Mended.REGISTER, 0,
+                Mended.set(Register.UNSET, Mended.DUE).value()));
+        forgetOpenSubAccounts();
+        Row claim = someRowOf(Table.CLAIMS);
+        for (int node = 0; node < rig.nodes.size(); node++)
+            change(node, claim.shard, store -> store.delete(claim.table, claim.key));
+        Verification.Report report = rig.verify();
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.unchecked()).containsExactly("Shard 1: it is still being mended after a forced quorum.");
+    }
+
+    private void forgetOpenSubAccounts() {
         HomeView home = rig.call(gateway -> gateway.home("m")).orElseThrow();
         List<Link> forgetful = home.links().stream().map(
                 link -> new Link(link.shard(), link.epoch() - 1, link.counters(), new Link.Frozen(Sums.ZERO, 0)))
@@ -161,8 +180,6 @@ class DamageTest {
             change(node, home.shard(), store -> store.put(Table.SPANS, RowKeys.account("m"),
                     Codec.of(AccountRow.Span.class).encode(new AccountRow.Span(forgetful))));
         }
-        assertThat(rig.verify().findings()).isNotEmpty()
-                .allSatisfy(finding -> assertThat(finding.sentence()).contains("for retired"));
     }
 
     @Test

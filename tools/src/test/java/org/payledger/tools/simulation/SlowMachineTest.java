@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.simulator.Simulation;
+import org.payledger.tools.chaos.history.Operation.OpenAccount;
+import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.ReadPage;
+import tools.jackson.databind.JsonNode;
 
 final class SlowMachineTest {
+    private static final int ROWS = 1500;
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     @Test
@@ -32,6 +38,32 @@ final class SlowMachineTest {
             setMicrosPerTurn(cluster, fastest, 400);
             cluster.scheduler.runFor(MINUTE);
             assertThat(cluster.leadersOf(0)).containsExactly(first);
+        }
+    }
+
+    /** A seed gives all its readers two minutes of simulated time. */
+    @Test
+    @ExpectedToFail(value = "a page takes several confirmed reads in turn", withExceptions = AssertionError.class)
+    void aLongStatementIsReadOneRowAtATimeOnMachinesThatStumble() {
+        var simulation = new Simulation(1);
+        try (var diary = new Diary(simulation.scheduler(), _ -> {})) {
+            var cluster = new Cluster(simulation, Plan.calm(6, 5, 3), diary);
+            Callers callers = new Traffic(cluster).callers;
+            cluster.ids().forEach(cluster::start);
+            cluster.demand("a cluster that is well", cluster::isWell);
+            callers.await(new OpenAccount("shop", "merchant", "USD", 0, 0));
+            for (int payer = 0; payer < 8; payer++)
+                callers.await(new OpenAccount("payer" + payer, "customer", "USD", 1000, 0));
+            for (int sale = 0; sale < ROWS; sale++)
+                callers.await(new Pay("sale" + sale, "payer" + sale % 8, "shop", 1, 0, "USD", null));
+            cluster.ids().forEach(id -> cluster.machine(id).setStumbles(true));
+            long end = cluster.scheduler.nowNanos() + 2 * MINUTE.toNanos();
+            int pages = 0;
+            for (String cursor = ""; cursor != null && cluster.scheduler.nowNanos() < end; pages++) {
+                String path = "/v1/accounts/shop/entries?limit=1" + (cursor.isEmpty() ? "" : "&cursor=" + cursor);
+                cursor = callers.await(new ReadPage(path)).as(JsonNode.class).path("next_cursor").stringValue(null);
+            }
+            assertThat(pages).isGreaterThanOrEqualTo(ROWS);
         }
     }
 
