@@ -11,6 +11,8 @@ one payment, a notice is an `unfollowed` exception. In neither case does money m
 key is mistyped. A payment's look-up returns all of its refunds and disputes in one reply, and a payment applies all that waited for it in one step, so without the
 other bounds one payment could stop its shard. [That happened](../parked-notices.md) with 12,000 notices before there were any.
 
+A tester whose clocks raced saw facts applied after a day and a half, since only the janitor ends the wait, and it runs once a second. That was left so: the money goes to the key's payment, and the fact is then never listed.
+
 **Test.** `MovedNoticesTest` checks that such a fact is either applied or listed, and never both.
 
 **What did not work.** No build was tried, since each way out gives up a promise that matters more.

@@ -52,6 +52,13 @@ final class Anomalies {
         raise(flagOf(payment, matter));
     }
 
+    /** Lists or withdraws a matter. */
+    void state(Recorded payment, Matter matter, boolean holds) {
+        if (holds) raise(payment, matter);
+        else
+            withdraw(flagOf(payment, matter));
+    }
+
     boolean isListed(Recorded payment, Matter matter) {
         return rows.get(RowKeys.anomaly(digest(flagOf(payment, matter)))) != null;
     }

@@ -56,6 +56,12 @@ final class Backfill {
         state = rows.get(RowKeys.BACKFILL);
     }
 
+    /** Whether a record is from before version 5, on a shard that has reached it. */
+    static boolean covers(Store store, long position) {
+        Stored walk = new Rows<>(store, Table.REGISTERS, Stored.class).get(RowKeys.BACKFILL);
+        return walk != null && position <= walk.lastPosition;
+    }
+
     /** Call it before the header takes up a log entry's rules. */
     void enter(RuleVersion version) {
         if (version.atLeast(RuleVersion.V0_5) && !header.follows(RuleVersion.V0_5) && header.clock > 0) {

@@ -39,7 +39,12 @@ final class PaymentViews {
         List<Counted> listed = withoutPaired(refunds);
         Set<String> ids = new HashSet<>();
         listed.forEach(counted -> ids.add(counted.refund.id()));
-        listed.forEach(counted -> lines.add(line(counted, ids)));
+        Set<String> paidOut = new HashSet<>();
+        for (PaymentPart part : parts) {
+            if (part instanceof Refund refund && refund.tries().cancelled() && refund.noticed() > 0 && !refund.failed())
+                paidOut.add(refund.alias().id());
+        }
+        listed.forEach(counted -> lines.add(line(counted, ids, paidOut)));
         lines.sort(ORDER);
         return new PaymentView(binding.totals(), binding.charge(), lines);
     }
@@ -58,14 +63,19 @@ final class PaymentViews {
         return listed;
     }
 
-    /** A refund is listed under the ledger's id that its notice gave, unless another is listed under that. */
-    private static Line line(Counted counted, Set<String> ids) {
+    /**
+     * A refund is listed under the ledger's id that its notice gave, unless another is listed under that.
+     *
+     * @param paidOut the labels of the refunds that failed charges have paid out
+     */
+    private static Line line(Counted counted, Set<String> ids, Set<String> paidOut) {
         Refund refund = counted.refund;
         String alias = refund.alias().id();
         boolean renamed = counted.reported && refund.asked() == 0 && !alias.isEmpty() && ids.add(alias);
         if (!counted.reported && refund.tries().cancelled()) {
             // What a failed charge has paid out counts for nothing, but a caller must not take it for undone.
-            boolean failed = refund.failed() || !refund.tries().failures().isEmpty();
+            boolean failed = (refund.failed() || !refund.tries().failures().isEmpty())
+                    && !paidOut.contains(refund.id());
             return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
                     counted.effect.amount()), "", false, 0);
         }

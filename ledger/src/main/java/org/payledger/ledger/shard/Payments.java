@@ -54,6 +54,7 @@ final class Payments {
     private final OverduePayments overdue;
     private final OldPayments old;
     private final PaymentRows rows;
+    private final OldReleases oldReleases;
 
     Payments(Store store, Header header, Journal journal, Postings postings, Anomalies anomalies,
             OverduePayments overdue, OldPayments old) {
@@ -64,6 +65,7 @@ final class Payments {
         this.overdue = overdue;
         this.old = old;
         rows = new PaymentRows(store);
+        oldReleases = new OldReleases(store, rows, anomalies);
     }
 
     Reply notify(SuccessNotice notice) {
@@ -201,6 +203,7 @@ final class Payments {
         return switch (notice) {
             case Notice.Processing _ ->
                 new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
+            case Notice.Captured _ -> OldReleases.mayBeIn(state);
             case Notice.Refund(Charge charge, Fact fact, String request, _) ->
                 fact.type() == Fact.Type.REFUND_FAILED || (!request.isEmpty() && state.attempts().stream()
                         .noneMatch(attempt -> Binding.hasEnded(attempt) && attempt.charge().isSameAs(charge)));
@@ -257,6 +260,7 @@ final class Payments {
             draft.mattersAfter.addAll(after.matters());
         }
         overdue.follow(payment.recorded, before, after);
+        oldReleases.follow(payment.recorded, next, after);
         anomalies.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,18 +103,43 @@ final class BackfillTest extends LedgerScript {
             ask id=x amount=300; unrefund charge=c amount=300 | fail charge=c; succeed charge=d | 1000
             ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c; refund charge=d id=y amount=300 for=a \
             | succeed charge=d | 700
-            ask id=a amount=300; refund charge=c amount=300 for=a; fail charge=c; succeed charge=d | succeed charge=d | 700
+            ask id=a amount=300; refund charge=c captured=1000 amount=300 for=a; fail charge=c | succeed charge=d | 700
             """)
     void refundsEndWithWhatTheProcessorKept(String before, String after, long merchant) {
+        OneShard ledger = across(before, after);
+        assertThat(ledger.balance("shop")).isEqualTo(merchant);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    /** Release 0.4.0 told the ledger of a release only if it had a label. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ask id=a amount=1000; refund charge=c amount=1000 for=a; fail charge=c | succeed charge=d | 0 | 1
+            ask id=a amount=1000; refund charge=c amount=1000 for=a; fail charge=c; succeed charge=d | fail charge=c | 1000 | 0
+            ask amount=1000; fail charge=c | | 0 | 0
+            ask amount=1000; fail charge=c | succeed charge=d | 0 | 1
+            ask id=x amount=1000; fail charge=c; succeed charge=d | | 0 | 1
+            ask id=x amount=1000; fail charge=c; succeed charge=d | unrefund charge=c amount=1000 | 1000 | 0
+            fail charge=c; succeed charge=d; ask id=a amount=1000 | refund charge=d amount=1000 for=a | 0 | 0
+            ask amount=1000; fail charge=c; succeed charge=d | process charge=c | 0 | 0
+            fail charge=c; succeed charge=d; ask amount=1000 | refund charge=d amount=1000 | 0 | 0
+            """)
+    void aRequestThatReleasedAnAuthorisationTakesNothingOrIsListed(String before, @Nullable String after,
+            long merchant, int exceptions) {
+        OneShard ledger = across(before, after);
+        assertThat(ledger.balance("shop")).isEqualTo(merchant);
+        assertThat(ledger.open()).hasSize(exceptions);
+    }
+
+    private static OneShard across(String before, @Nullable String after) {
         OneShard ledger = new OneShard();
         ledger.version = RuleVersion.V0_4;
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, before);
         ledger.version = RuleVersion.LATEST;
         ledger.sweepAfter(0);
-        Story.playAll(ledger, payment, after);
-        assertThat(ledger.balance("shop")).isEqualTo(merchant);
-        assertThat(ledger.open()).isEmpty();
+        if (after != null) Story.playAll(ledger, payment, after);
+        return ledger;
     }
 
     private void open(RuleVersion version) {

@@ -158,6 +158,19 @@ final class NoticeOrderTest {
     }
 
     @Test
+    void aSecondTryThatWasPaidOutOfAFailedChargeIsListedAsSucceeded() {
+        permutations(Story.steps("unrefund charge=c amount=300 for=a; refund charge=c id=y amount=300 for=a;"
+                + " fail charge=c; succeed charge=d")).forEach(steps -> {
+                    OneShard ledger = new OneShard();
+                    Recorded payment = ledger.pay("order", Story.AMOUNT);
+                    Story.playAll(ledger, payment, "ask id=a amount=300;" + String.join(";", steps));
+                    assertThat(ledger.view(payment).facts().parts()).as("%s", steps)
+                            .containsExactly(new Fact(Fact.Type.REFUND_SUCCEEDED, "a", 300));
+                    assertThat(ledger.balance("shop")).isEqualTo(1000);
+                });
+    }
+
+    @Test
     void aClosedExcessDoesNotHideALargerOne() {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);

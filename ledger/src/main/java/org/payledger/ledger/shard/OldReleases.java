@@ -1,0 +1,41 @@
+package org.payledger.ledger.shard;
+
+import java.util.List;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.PaymentState;
+import org.payledger.ledger.model.PaymentTerms;
+import org.payledger.ledger.model.PaymentView;
+import org.payledger.ledger.model.Recorded;
+import org.payledger.ledger.store.Store;
+
+/**
+ * Release 0.4.0 could not tell the ledger that a recorded refund had only released an authorisation. Such a request takes the
+ * next charge's money, and looks like a refund of that charge, so it is listed for as long as it counts without that charge's notice.
+ */
+record OldReleases(Store store, PaymentRows rows, Anomalies anomalies) {
+    /** Whether a payment has a request, and a charge that failed with no sign that it was more than authorised. */
+    static boolean mayBeIn(PaymentState state) {
+        return state.requests() > 0 && state.attempts().stream().anyMatch(
+                attempt -> Binding.hasEnded(attempt) && !attempt.processing() && attempt.charge().captured() == 0);
+    }
+
+    /** Takes note of news of a payment, whose rows have been saved. */
+    void follow(Recorded payment, PaymentState state, Binding binding) {
+        if (state.requests() == 0 || state.attempts().stream().noneMatch(Binding::hasEnded)
+                || !Backfill.covers(store, payment.position())) {
+            return;
+        }
+        long amount = PaymentTerms.of(payment).amount();
+        List<PaymentPart> parts = rows.parts(payment.position());
+        List<PaymentView.Line> lines = PaymentViews.of(binding, parts).lines();
+        for (PaymentPart part : parts) {
+            if (!(part instanceof PaymentPart.Refund refund) || refund.asked() != amount) continue;
+            var waiting = new PaymentView.Line(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.id(), amount), "", false, 0);
+            anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the recorded refund " + refund.id()
+                    + " still counts, but may only have released an earlier charge"),
+                    mayBeIn(state) && binding.charge() != null && !refund.tries().cancelled() && lines.contains(waiting)
+                            && refund.attempts().stream().noneMatch(binding::counts));
+        }
+    }
+}
