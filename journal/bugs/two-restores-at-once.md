@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model.
 
-**How it showed.** It ended with the bare name of a file that already existed.
+**How it showed.** It ended with an error about a file that already existed, and did not say why.
 
 **Cause.** Each command looked for a cluster only before it began, and then moved its files into place in the order of their names.
 

@@ -278,12 +278,16 @@ final class Revocations {
                         : CompletableFuture.completedFuture(false));
     }
 
-    /** Puts back the admin keys that shard 0 has lost. A list that is full may have dropped the revocation of any. */
+    /**
+     * Puts back the admin keys that shard 0 has lost. A list that is full may have dropped the revocation of any. So may an
+     * earlier forced quorum, whose review turned off only the keys that shard 0 still had.
+     */
     private CompletableFuture<Boolean> regain(List<ApiKey> admins, List<List<Long>> lists) {
         List<ApiKey> live = admins.stream().filter(
                 key -> lists.stream().allMatch(list -> list.size() < LONGEST_LIST && !list.contains(key.number())))
                 .toList();
-        return KeyReview.edit(gateway, table -> table.regaining(live));
+        return gateway.forcedQuorums(0)
+.thenCompose(forced -> KeyReview.edit(gateway, table -> table.regaining(forced == 1 ? live : List.of())));
     }
 
     void close() {

@@ -54,7 +54,7 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 .map(member -> node(member, byNode.get(member.id()), clockMicros, problems)).toList();
         int[] slots = SlotMove.counts(map.slots(), map.placements().size());
         List<Shard> shards = IntStream.range(0, slots.length)
-                .mapToObj(shard -> shard(shard, map.placements().get(shard), slots[shard], byNode, problems)).toList();
+                .mapToObj(shard -> shard(shard, map, slots[shard], byNode, problems)).toList();
         var traffic = new Traffic(reports.stream().mapToLong(NodeReport::paymentsPerSecond).sum(),
                 reports.stream().mapToLong(NodeReport::p50Micros).max().orElse(0) / 1000.0,
                 reports.stream().mapToLong(NodeReport::p99Micros).max().orElse(0) / 1000.0);
@@ -96,8 +96,9 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
                 report.paymentsPerSecond(), report.replicas().stream().mapToLong(NodeReport.Replica::diskBytes).sum());
     }
 
-    private static Shard shard(int id, Placement placement, int slots, Map<Integer, NodeReport> reports,
+    private static Shard shard(int id, ClusterMap map, int slots, Map<Integer, NodeReport> reports,
             List<String> problems) {
+        Placement placement = map.placements().get(id);
         Integer leader = null;
         List<Integer> caughtUp = new ArrayList<>();
         List<Integer> behind = new ArrayList<>();
@@ -113,6 +114,9 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         if (leader == null && !placement.members().isEmpty()) problems.add("Shard " + id + " has no leader.");
         if (leader != null && !behind.isEmpty())
             problems.add("Shard " + id + " has not caught up on the nodes " + behind + ".");
+        if (slots > 0 && placement.members().size() < map.replicas()) {
+            problems.add("Shard " + id + " has only " + placement.members().size() + " of its " + map.replicas() + " replicas.");
+        }
         return new Shard(id, leader, placement.holders(), caughtUp, placement.goal(), slots);
     }
 }

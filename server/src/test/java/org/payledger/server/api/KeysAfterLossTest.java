@@ -286,6 +286,19 @@ class KeysAfterLossTest {
         }
     }
 
+    @Test
+    void noSpareKeyIsPutBackOnceAnEarlierForcedQuorumMayHaveLostItsRevocation() {
+        String admin = anAdminKeyMadeOn(lost);
+        loseRegister(KeyTable.REGISTER);
+        // Had shard 1 missed a revocation, it would now be lost everywhere. Shards that are added later would not have it either.
+        ledger.force(0);
+        ledger.down().add(1);
+        assertThat(statusesOnTheSurvivor(admin)).containsExactly(401);
+        ledger.down().clear();
+        ledger.force(0);
+        assertThat(statusesOnTheSurvivor(admin)).containsExactly(401);
+    }
+
     private boolean hasList(int shard) {
         synchronized (ledger) {
             return stores.get(shard).get(Table.REGISTERS, RowKeys.register("revoked_api_keys")) != null;

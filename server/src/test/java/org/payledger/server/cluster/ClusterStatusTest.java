@@ -38,6 +38,13 @@ class ClusterStatusTest {
     }
 
     @Test
+    void soIsAShardWithTooFewReplicasThoughAllOfThemAreWell() {
+        ClusterMap thin = MAP.with(0, new Placement(List.of(0), null, List.of(0, 1, 2)));
+        assertThat(ClusterStatus.of(thin, LEADER, 0, List.of(LEADER), null).problems())
+                .contains("Shard 0 has only 1 of its 3 replicas.");
+    }
+
+    @Test
     void finalizingIsToBeDoneAndIsNoProblem() {
         ClusterMap lone = Clusters.founded(1, 0, 1, 1);
         ClusterMap old = lone.atClusterVersion(ClusterVersions.THIS_RELEASE.oldest());

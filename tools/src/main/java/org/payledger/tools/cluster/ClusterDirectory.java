@@ -197,9 +197,14 @@ public record ClusterDirectory(Path root) {
     }
 
     /** Writes the directory of a node that has just been added to the map. It holds no data. */
-    NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity) throws IOException {
+    NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity, @Nullable Path certificates) throws IOException {
         NodeDirectory model = model();
         writeNode(map, id, site, model.readConfig(), identity, Files.readString(model.jvmOptions()));
+        // The cluster may have changed its authority since it was written.
+        if (identity != null && certificates != null && Files.exists(certificates.resolve(AUTHORITY))) {
+            ConfigFiles.writePrivately(node(id).root().resolve(TLS_FILES.authority()),
+                    Files.readString(certificates.resolve(AUTHORITY)));
+        }
         publishUrls(map);
         return node(id);
     }

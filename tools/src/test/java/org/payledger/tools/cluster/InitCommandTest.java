@@ -1,5 +1,6 @@
 package org.payledger.tools.cluster;
 
+import org.payledger.server.cluster.ClusterMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +66,17 @@ class InitCommandTest {
         assertThat(init(root, "--certificates " + own + " a.example").out()).contains("for development only");
         assertThat(root.resolve("node-0/node.pem")).hasContent(identity.certificate());
         assertThat(root.resolve("ca.key")).doesNotExist();
+    }
+
+    @Test
+    void aNodeThatIsAddedTrustsTheAuthoritiesThatComeWithItsCertificate(@TempDir Path own) throws IOException {
+        assertThat(init(dir, MACHINES).status()).isZero();
+        Files.writeString(own.resolve("ca.pem"), "the old authority and the new");
+        var cluster = new ClusterDirectory(dir);
+        Site site = Site.parse("d.example");
+        ClusterMap map = Maps.load(cluster.node(0)).current().adding(site.url(true), site.peer(), "", null);
+        cluster.join(map, 3, site, new Authority.Identity("certificate", "key"), own);
+        assertThat(dir.resolve("node-3/ca.pem")).hasSameTextualContentAs(own.resolve("ca.pem"));
     }
 
     @Test
