@@ -287,7 +287,8 @@ final class Revocations {
                 key -> lists.stream().allMatch(list -> list.size() < LONGEST_LIST && !list.contains(key.number())))
                 .toList();
         return gateway.forcedQuorums(0)
-.thenCompose(forced -> KeyReview.edit(gateway, table -> table.regaining(forced == 1 ? live : List.of())));
+                .thenCompose(
+                        forced -> KeyReview.edit(gateway, table -> table.regaining(forced == 1 ? live : List.of())));
     }
 
     void close() {

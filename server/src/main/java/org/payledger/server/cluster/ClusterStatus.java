@@ -115,7 +115,8 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         if (leader != null && !behind.isEmpty())
             problems.add("Shard " + id + " has not caught up on the nodes " + behind + ".");
         if (slots > 0 && placement.members().size() < map.replicas()) {
-            problems.add("Shard " + id + " has only " + placement.members().size() + " of its " + map.replicas() + " replicas.");
+            problems.add("Shard " + id + " has only " + placement.members().size() + " of its " + map.replicas()
+                    + " replicas.");
         }
         return new Shard(id, leader, placement.holders(), caughtUp, placement.goal(), slots);
     }

@@ -157,7 +157,8 @@ public final class ClusterCommand {
             ClusterMap map = record(cluster, client.post("/v1/cluster/nodes", body, "members"));
             int id = map.present().stream().filter(member -> member.peer().equals(site.peer())).findFirst()
                     .orElseThrow().id();
-            say("Node " + id + ": copy " + directory.join(map, id, site, identities.get(i), certificates).root() + " to "
+            say("Node " + id + ": copy " + directory.join(map, id, site, identities.get(i), certificates).root()
+                    + " to "
                     + site.http().host()
                     + ", and run `payledger node --dir DIRECTORY` there.");
         }

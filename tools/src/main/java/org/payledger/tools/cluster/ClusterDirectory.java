@@ -124,7 +124,6 @@ public record ClusterDirectory(Path root) {
                 Files.createTempDirectory(root, ".draft-" + ProcessHandle.current().pid() + "-"));
         try {
             draft.write(map, sites, access, security, jvmOptions);
-            ConfigFiles.write(draft.root.resolve(OperatorsMap.FILE_NAME), map);
             for (int shard = 0; shard < map.placements().size(); shard++)
                 draft.found(map, shard, seed);
             Disk.syncTree(draft.root);
@@ -132,6 +131,8 @@ public record ClusterDirectory(Path root) {
         } finally {
             Disk.deleteTree(draft.root);
         }
+        // This replaces any map that an earlier cluster has left here.
+        ConfigFiles.write(root.resolve(OperatorsMap.FILE_NAME), map);
         // The file that says that there is a cluster must not reach the disk before the cluster does.
         Disk.sync(root);
         ConfigFiles.write(accessFile(), access);
@@ -197,7 +198,8 @@ public record ClusterDirectory(Path root) {
     }
 
     /** Writes the directory of a node that has just been added to the map. It holds no data. */
-    NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity, @Nullable Path certificates) throws IOException {
+    NodeDirectory join(ClusterMap map, int id, Site site, Authority.@Nullable Identity identity,
+            @Nullable Path certificates) throws IOException {
         NodeDirectory model = model();
         writeNode(map, id, site, model.readConfig(), identity, Files.readString(model.jvmOptions()));
         // The cluster may have changed its authority since it was written.

@@ -1,6 +1,5 @@
 package org.payledger.tools.cluster;
 
-import org.payledger.server.cluster.ClusterMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
 
@@ -77,6 +77,13 @@ class InitCommandTest {
         ClusterMap map = Maps.load(cluster.node(0)).current().adding(site.url(true), site.peer(), "", null);
         cluster.join(map, 3, site, new Authority.Identity("certificate", "key"), own);
         assertThat(dir.resolve("node-3/ca.pem")).hasSameTextualContentAs(own.resolve("ca.pem"));
+    }
+
+    @Test
+    void replacesAMapThatIsAllThatIsLeftOfACluster() throws IOException {
+        Path map = Files.writeString(dir.resolve(OperatorsMap.FILE_NAME), "{}");
+        assertThat(init(dir, MACHINES).status()).isZero();
+        assertThat(Maps.read(map).members()).hasSize(3);
     }
 
     @Test
