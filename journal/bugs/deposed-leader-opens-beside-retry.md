@@ -19,6 +19,6 @@ Only later shards are asked, so shards that are forced together do not wait for 
 `ForcedQuorumTest.aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted` tries it on random stories.
 
 **Cost.** Nothing on a payment's path, or in a cluster that never grew. Otherwise the order may wait for the later shards' leaders, and for a search of their results since the survivor's log ended.
-A committed entry is cut in two rare cases, where the survivor has missed a whole move and its claim cannot be shown: the key's new shard was forced too, or the key has expired.
+A committed entry is cut in three rare cases, where the survivor has missed a whole move and the evidence is gone: the new shard was forced too, the key has expired, or the slot has since come back, which a growth does not do.
 
 **What was turned down.** Cutting every doubtful entry loses acknowledged writes. Waiting for every replica before each handover would stall a growth while one is down, and would not cover a replaced one.

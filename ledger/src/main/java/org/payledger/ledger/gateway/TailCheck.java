@@ -17,6 +17,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Deed;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
@@ -98,12 +99,17 @@ public final class TailCheck {
         return Futures.all(heirs, heir -> calls.read(heir, query))
                 .thenCombine(Futures.all(heirs, calls::doubts), (replies, states) -> {
                     if (replies.stream().allMatch(Reply.Moved.class::isInstance)
-                            && histories.values().stream().anyMatch(history -> history.leaving() != null)
+                            && histories.values().stream().anyMatch(this::isSendingToAnother)
                             && states.stream().allMatch(state -> state.doubt() == null)) {
                         throw new Unavailable("the slot is moving between shards", false);
                     }
                     return replies.stream().anyMatch(confirms) || refuted.add(deed);
                 });
+    }
+
+    private boolean isSendingToAnother(MoveHistory heir) {
+        Move leaving = heir.leaving();
+        return leaving != null && leaving.target() != tail.shard();
     }
 
     /** The lost replicas may have claimed these keys for the new homes of their payers. */

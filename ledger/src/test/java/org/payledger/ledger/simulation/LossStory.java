@@ -329,11 +329,22 @@ final class LossStory {
         if (finalizing) world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
     }
 
-    /** While no other shard has lost anything, every entry that was committed must be kept. */
+    /** A committed entry must be kept, unless the evidence is lost too: on another shard, or with slots that came back. */
     void checkTail(int shard, int committed) {
         SimulatedShard loser = world.shards.get(shard);
-        world.checkTail(shard, Math.max(0, committed - random.nextInt(12)));
-        if (!hasLost) assertThat(loser.entries()).isGreaterThanOrEqualTo(committed);
+        int known = Math.max(0, committed - random.nextInt(12));
+        try {
+            world.checkTail(shard, known);
+        } catch (Unavailable _) {
+            // A slot was between two other shards, and an order asks again.
+            sweep(5);
+            world.checkTail(shard, known);
+        }
+        int kept = loser.entries();
+        boolean slotsCameBack = IntStream.range(0, shards).filter(other -> other != shard)
+                .mapToObj(other -> (Reply.MoveHistory) world.ask(other, new Query.Moves()))
+                .flatMap(history -> history.steps().stream()).anyMatch(step -> step.move().target() == shard);
+        if (!hasLost && !(restless && slotsCameBack)) assertThat(kept).isGreaterThanOrEqualTo(committed);
         hasLost = true;
     }
 
