@@ -7,8 +7,8 @@ A dispute's second dismissal stayed lost in the same way.
 
 **Cause.** The file was on another shard and survived. It delivered an entry again only for that entry's own event, which may be of any age, and a second dismissal has none.
 
-**Fix.** Every event delivers all of the file's entries that count.
+**Fix.** Every event delivers all of the file's entries that count. The event that failed a charge under a key that it had left does so again too.
 
-**Test.** `StripeLossesTest.theLabelsEventBringsBackWhatHadWaitedForIt` and `aSecondDismissalIsDeliveredAgain`.
+**Test.** `StripeLossesTest.theLabelsEventBringsBackWhatHadWaitedForIt`, `aSecondDismissalIsDeliveredAgain` and `aChargeFailsAgainUnderTheKeyThatItHasLeft`.
 
 **Cost.** An event takes one write for each refund and dispute of its charge, up to 500. The file is written no more often.

@@ -68,8 +68,7 @@ final class ChargeFile {
     final List<String> listed;
     /** The exceptions that no longer hold, the latest first. A withdrawal may be lost, so each event repeats it. */
     List<String> settled;
-    /** A key that the charge has moved away from, and under which it may not have failed yet, or empty. */
-    String leftKey;
+    Moves moves;
 
     private final List<Entry> entries;
 
@@ -86,7 +85,7 @@ final class ChargeFile {
         state = stored.state;
         Margin margin = Margin.of(stored.entries);
         notes = margin.notes();
-        leftKey = margin.leftKey();
+        moves = margin.moves();
         settled = margin.settled();
         entries = new ArrayList<>(stored.entries);
         entries.removeIf(Margin::isIn);
@@ -98,7 +97,7 @@ final class ChargeFile {
     Stored stored() {
         List<String> kept = listed.stream().limit(MAX_ENTRIES).toList();
         var margin = new Margin(notes, kept.stream().filter(not(Complaints::isKnownToEarlierRelease)).toList(),
-                settled.stream().limit(MAX_ENTRIES).toList(), leftKey);
+                settled.stream().limit(MAX_ENTRIES).toList(), moves);
         return new Stored(sentDismissals().isEmpty() ? FORMAT : FORMAT_WITH_DISMISSAL, name, payment, vouched, fetched,
                 state,
                 Stream.concat(margin.entry().stream(), entries.stream().limit(MAX_ENTRIES)).toList(),
@@ -108,11 +107,17 @@ final class ChargeFile {
     /** Notes all that hold, before they are listed. Returns whether that has changed. */
     boolean list(List<String> complaints) {
         if (Set.copyOf(listed).equals(Set.copyOf(complaints))) return false;
-        settled = Stream.concat(listed.stream(), settled.stream()).distinct().filter(not(complaints::contains))
-                .toList();
+        List<String> before = List.copyOf(listed);
         listed.clear();
         listed.addAll(complaints);
+        settle(before);
         return true;
+    }
+
+    /** Notes that some exceptions are settled, unless they are listed. */
+    void settle(List<String> complaints) {
+        settled = Stream.concat(complaints.stream(), settled.stream()).distinct().filter(not(listed::contains))
+                .toList();
     }
 
     /** Adds what an object says of the charge and its adjustments. Its name is the caller's to judge. */
@@ -218,6 +223,17 @@ final class ChargeFile {
         if (name == null) return Optional.empty();
         return state.notice(charge(state.currency())).or(() -> entries.stream().filter(Entry::sent)
                 .map(Entry::adjustment).flatMap(one -> one.notice(charge(one.currency())).stream()).findFirst());
+    }
+
+    /** The notices that may have been sent under an earlier name, as far as they show in an exception. */
+    List<String> described() {
+        Charge charge = charge(state.currency());
+        return Stream
+                .concat(Stream.of(new Notice.Processing(charge), new Notice.Captured(charge),
+                        new Notice.Failed(charge)),
+                        all().stream().flatMap(one -> one.notice(charge(one.currency())).stream()))
+                .map(Notice::describe)
+                .distinct().toList();
     }
 
     /** The name that the charge has now does not vouch for it under that key. */

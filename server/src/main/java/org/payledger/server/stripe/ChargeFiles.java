@@ -41,6 +41,11 @@ final class ChargeFiles {
             this.saved = saved;
         }
 
+        /** Whether a forced quorum may have taken back what the file had noted. */
+        boolean mayHaveGoneBack() {
+            return !file.id.isEmpty() && ledger.call(gateway -> gateway.forcedQuorums(shard)).join() > 0;
+        }
+
         /** Returns false if another node has changed the file since it was read. */
         boolean save() {
             byte[] value = CODEC.encode(file.stored());

@@ -37,8 +37,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     }
 
     /** It belongs in the file of the charge that collected the payment, whose refund will settle it. */
-    static String doubt(Fact request, Adjustment release) {
-        return doubtOf(request) + release.id() + " of an earlier charge";
+    static String doubt(Fact request, Adjustment release, ChargeFile earlier) {
+        return doubtOf(request) + release.id() + " of the earlier charge " + earlier.id + " of " + earlier.payment;
     }
 
     private static String doubtOf(Fact request) {
@@ -49,22 +49,55 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     List<String> of(ChargeFile file) {
         boolean described = !file.state.currency().isEmpty();
         List<String> complaints = new ArrayList<>(file.notes.returned().stream()
-                .map(refund -> RETURNED + refund + " has come back, and needs action").toList());
+                .map(Complaints::returned).toList());
         if (file.name == null && described && ignoreUnnamed) return List.of();
         if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
         if (file.name != null && file.lacksRefundsInAll()) {
-            complaints.add("the charge has refunds of " + file.state.refunded() + " " + file.state.currency()
-                    + " in all, and the events of some have not come");
+            complaints.add(lacking(file, file.state.refunded()));
         } else if (file.name != null) {
             file.unexplainedTotal().ifPresent(total -> complaints.add(UNEXPLAINED + total.amount() + " "
                     + file.state.currency() + " at " + Instant.EPOCH.plus(total.time(), ChronoUnit.MICROS)
                     + ", without those that had failed, and the events of some have not come"));
         }
-        file.waiting().forEach(one -> complaints.add(one.describe() + " is not applied, since its charge's payment, "
-                + "capture or currency is unknown or does not fit"));
+        file.waiting().forEach(one -> complaints.add(waiting(one)));
         if (file.name != null) complaints.addAll(unfollowedMoney(file));
         return Stream.concat(complaints.stream(), file.listed.stream().filter(this::isStandingDoubt)).distinct()
                 .toList();
+    }
+
+    /**
+     * What the file's own events could have raised in another order, for a file that may have lost its note of that. Those
+     * that do not hold now are settled, since the file has the events that they are about.
+     */
+    static List<String> disproved(ChargeFile file) {
+        if (file.name == null) return List.of();
+        List<String> complaints = new ArrayList<>(List.of(UNNAMED));
+        file.notes.turns().forEach(turn -> complaints.add(returned(turn.refund())));
+        file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));
+        if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
+        for (Adjustment one : file.all()) {
+            complaints.add(waiting(one));
+            if (file.state.failed()) complaints.add(paidOut(file, one.amount()));
+        }
+        return complaints;
+    }
+
+    private static String returned(String refund) {
+        return RETURNED + refund + " has come back, and needs action";
+    }
+
+    private static String lacking(ChargeFile file, long total) {
+        return "the charge has refunds of " + total + " " + file.state.currency()
+                + " in all, and the events of some have not come";
+    }
+
+    private static String waiting(Adjustment one) {
+        return one.describe()
+                + " is not applied, since its charge's payment, capture or currency is unknown or does not fit";
+    }
+
+    private static String paidOut(ChargeFile file, long amount) {
+        return PAID_OUT + amount + " " + file.state.currency() + " for its refunds and disputes";
     }
 
     private boolean isStandingDoubt(String complaint) {
@@ -81,7 +114,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         long paidOut = adjustments.paidOutOfFailedCharge();
         if (paidOut > 0) {
             List<Fact> counting = requestsOutliveCharges ? requests.get() : List.of();
-            complaints.add(PAID_OUT + paidOut + " " + file.state.currency() + " for its refunds and disputes"
+            complaints.add(paidOut(file, paidOut)
                     + (counting.isEmpty()
                             ? ""
                             : "; that may include " + RECORDED + counting.getFirst().id()

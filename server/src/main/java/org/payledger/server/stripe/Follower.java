@@ -43,7 +43,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             List<Notice> notices = file.send();
             if (!opened.save()) continue;
 
-            agrees &= naming.finishMove();
+            agrees &= naming.finishMove(event);
             Result result = deliver(file, naming, notices);
             List<String> complaints = complaints(file);
             boolean changed = file.list(complaints);
@@ -51,6 +51,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             boolean overtaken = !opened.save();
             if (overtaken && changed) continue;
 
+            if (opened.mayHaveGoneBack()) file.settle(Complaints.disproved(file));
             restate(file, overtaken);
             if (file.vouched && !event.account().isEmpty() && api.remote() != null)
                 connected.enrol(ledger, event.account());
@@ -146,6 +147,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
             naming.keyHasPayment();
         }
+        if (!deliveries.contains(Delivery.UNKNOWN_PAYMENT)) naming.withdrawUnknownIds();
         return deliveries.stream().map(delivery -> switch (delivery) {
             case APPLIED -> Result.APPLIED;
             case PARKED -> Result.PARKED;

@@ -14,10 +14,9 @@ import org.payledger.server.stripe.ChargeFile.Entry;
  *
  * @param listed the exceptions that may be open, of the kinds that only this release can judge
  * @param settled see {@link ChargeFile#settled}
- * @param leftKey see {@link ChargeFile#leftKey}
  */
-record Margin(RefundNotes notes, List<String> listed, List<String> settled, String leftKey) {
-    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), "");
+record Margin(RefundNotes notes, List<String> listed, List<String> settled, Moves moves) {
+    static final Margin EMPTY = new Margin(RefundNotes.NONE, List.of(), List.of(), Moves.NONE);
 
     private static final Codec<Margin> CODEC = Codec.of(Margin.class);
 

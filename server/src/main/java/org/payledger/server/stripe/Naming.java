@@ -2,6 +2,7 @@ package org.payledger.server.stripe;
 
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.model.Anomaly;
@@ -59,14 +60,22 @@ final class Naming {
      * Fails the charge under a key that it has left, since what waits there cannot be recalled, and would confirm a
      * second payment. That is final, so call it only once the file is saved. Returns as {@link #add} does.
      */
-    boolean finishMove() {
-        if (file.leftKey.isEmpty()) return true;
-        var left = new PaymentName(file.leftKey, true);
+    boolean finishMove(Envelope event) {
+        if (!file.moves.isUnfinishedAt(event)) return true;
+        var left = new PaymentName(file.moves.leftKey(), true);
         contradict(left, Objects.requireNonNull(file.name),
                 "; it follows that one, and has failed for any payment that the first key makes");
         deliver(left, file.failureUnderLeftKey());
-        file.leftKey = "";
+        file.moves = file.moves.finishedBy(event);
         return false;
+    }
+
+    /** Call it once the payment has the charge's notices. The ledger has listed those that named an unknown id. */
+    void withdrawUnknownIds() {
+        file.moves.former().stream().filter(name -> !name.byKey())
+                .flatMap(name -> file.described().stream().map(notice -> ledger
+                        .call(gateway -> gateway.withdraw(Anomaly.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
+                .toList().forEach(CompletableFuture::join);
     }
 
     /** Call it once a notice has been applied under the file's key. */
@@ -96,6 +105,7 @@ final class Naming {
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
         if (madeBy(name, file.payment) || (!payment.isEmpty() && payment.equals(file.payment))) return true;
+        if (isCorrected(name, payment)) return true;
         if (payment.isEmpty()) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
             Tracked named = find(file.payment).isPresent() ? null : find(payment).orElse(null);
@@ -113,12 +123,19 @@ final class Naming {
             keyHasPayment();
             return payment.equals(file.payment) || contradict(first, name, "");
         }
-        if (delivery == Delivery.PARKED) file.leftKey = first.text();
+        if (delivery == Delivery.PARKED) file.moves = file.moves.withNoticesUnder(first.text());
         moveTo(name, payment);
         return true;
     }
 
+    /** Earlier events still bear a name that meant no payment, and may come at any time. */
+    private boolean isCorrected(PaymentName name, String payment) {
+        boolean mistyped = !name.byKey() && payment.isEmpty();
+        return !file.payment.isEmpty() && (mistyped || (file.moves.former().contains(name) && find(payment).isEmpty()));
+    }
+
     private void moveTo(PaymentName name, String payment) {
+        file.moves = file.moves.leaving(Objects.requireNonNull(file.name));
         file.name = name;
         file.payment = payment;
         file.oweAll();

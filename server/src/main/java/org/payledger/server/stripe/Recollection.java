@@ -44,7 +44,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
                 || requests.stream().anyMatch(fact -> fact.id().equals(release.id()))) {
             return true;
         }
-        doubts.accept(bound, Complaints.doubt(requests.getFirst(), release));
+        doubts.accept(bound, Complaints.doubt(requests.getFirst(), release, file));
         return false;
     }
 

@@ -139,6 +139,7 @@ class StripeBouncesTest extends StripeScript {
         rig.push();
         rig.send(late);
         expect("succeeded 0", "contradiction");
+        assertThat(rig.exceptions()).singleElement().asString().contains(id);
     }
 
     @ParameterizedTest

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.codec.Codec;
-import org.payledger.ledger.gateway.Janitor;
 import org.payledger.server.backup.RestoredShard;
 import org.payledger.server.config.HealingConfig;
 import org.payledger.server.config.StripeConfig;
@@ -300,13 +299,7 @@ class StripeHealingTest {
 
     @Test
     void aForcedQuorumOfShard0SaysThatAccountsMayBeForgotten() throws InterruptedException {
-        rig.ledger.force(0);
-        Janitor janitor = new Janitor(rig.background.gateway(), 0);
-        janitor.noteForcedQuorums(1);
-        await(() -> rig.background.call(gateway -> {
-            janitor.run();
-            return Janitor.hasMended(gateway, 0);
-        }).join());
+        rig.force(0);
         try (var _ = healer(connectedList())) {
             await(() -> !rig.exceptions().isEmpty());
         }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Anomaly;
 
 /** A charge's file, its payment and its exceptions may be on three shards, and a forced quorum takes only one back. */
@@ -71,6 +72,63 @@ class StripeLossesTest extends StripeScript {
         rig.background.call(gateway -> gateway.flag(Anomaly.Kind.EXCESS, sale.charge.getId(), detail)).join();
         rig.send(last);
         expect("failed 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, failed 0", "false, succeeded 10000"})
+    void soIsOneThatTheFileHasLostAndThatItsEventsDoNotRaiseAgain(boolean bounced, String state)
+            throws IOException, InterruptedException {
+        restart(false, false);
+        Sale sale = sale().submitDebit();
+        List<Event> events = rig.account.take();
+        var refund = sale.refund(3_000);
+        if (bounced) events.addAll(events(sale::bounce));
+        List<Event> lost = bounced ? events : rig.account.take().subList(0, 1);
+        rig.send(lost);
+        assertThat(rig.exceptions()).isNotEmpty();
+
+        rig.replaceFile(sale, ChargeFile.Stored.EMPTY);
+        rig.force(StripeRig.shardOf(sale));
+        if (!bounced) rig.send(events(sale::succeed));
+        rig.send(events(() -> sale.finish(refund, false)));
+        rig.send(lost);
+        expect(state);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the file cannot derive a sum of some of its entries", withExceptions = AssertionError.class)
+    void andSoIsAnExcessOfSeveralRefunds() throws InterruptedException {
+        Sale sale = sale().submitDebit();
+        var refunds = List.of(sale.refund(3_000), sale.refund(2_000));
+        List<Event> lost = events(sale::bounce);
+        rig.send(lost);
+
+        rig.replaceFile(sale, ChargeFile.Stored.EMPTY);
+        rig.force(StripeRig.shardOf(sale));
+        rig.send(events(() -> refunds.forEach(refund -> sale.finish(refund, false))));
+        rig.send(lost);
+        expect("failed 0");
+    }
+
+    private List<Event> events(Runnable step) {
+        step.run();
+        return rig.account.take();
+    }
+
+    @Test
+    void aChargeFailsAgainUnderTheKeyThatItHasLeft() throws IOException {
+        Sale sale = rig.sale("first", 10_000).pay();
+        List<Event> parked = rig.account.take();
+        rig.send(parked);
+        sale.charge.setMetadata(Map.of("payledger_key", "k"));
+        List<Event> label = events(() -> rig.account.emit("charge.updated", sale.charge));
+        rig.send(label);
+
+        takeLedgerBack(sale, parked);
+        rig.send(label);
+        rig.pay("first", 10_000);
+        expect("succeeded 10000", "contradiction");
+        assertThat(rig.state("first")).isEqualTo("failed 0");
     }
 
     /** Some events are lost from the file, and then come again in any order, among those that are new. */

@@ -116,6 +116,31 @@ class StripeNamesTest extends StripeScript {
         assertThat(rig.exceptions()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMistypedIdThatWasCorrectedLeavesNothingListed(boolean inOrder) {
+        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).submitDebit();
+        sale.succeed().refund(3_000);
+        List<Event> mistyped = rig.account.take();
+        if (inOrder) {
+            rig.send(mistyped);
+            expect("pending 10000", "unknown_payment");
+        }
+        relabel(sale, "payledger_payment", id);
+        assertThat(rig.send(mistyped)).doesNotContain("200 exception");
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void aKeyThatWasCorrectedIsListedOnce() {
+        Sale sale = rig.sale("first", 10_000).pay();
+        List<Event> mistyped = rig.account.take();
+        rig.send(mistyped);
+        relabel(sale, "payledger_key", "k");
+        rig.send(mistyped);
+        assertThat(rig.exceptionKinds()).containsExactly("contradiction");
+    }
+
     @Test
     void aChargeThatIsRelabelledWhileItsNoticeWaitsConfirmsOnePayment() {
         Sale sale = rig.sale("first", 10_000).pay();

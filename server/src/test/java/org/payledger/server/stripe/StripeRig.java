@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.api.MemoryLedger;
 import org.payledger.server.api.TestNode;
@@ -115,9 +116,28 @@ final class StripeRig implements AutoCloseable {
         return new ChargeFiles().open(background, "", sale.charge.getId()).file.stored();
     }
 
+    private static String registerOf(Sale sale) {
+        return "stripe/charge//" + sale.charge.getId();
+    }
+
+    static int shardOf(Sale sale) {
+        return Math.floorMod(registerOf(sale).hashCode(), 2);
+    }
+
+    /** Forces a shard's quorum, which loses nothing by itself, and mends it. */
+    void force(int shard) throws InterruptedException {
+        ledger.force(shard);
+        Janitor janitor = new Janitor(background.gateway(), shard);
+        janitor.noteForcedQuorums(1);
+        FakeProcessor.await(() -> background.call(gateway -> {
+            janitor.run();
+            return Janitor.hasMended(gateway, shard);
+        }).join());
+    }
+
     void replaceFile(Sale sale, ChargeFile.Stored file) {
-        String name = "stripe/charge//" + sale.charge.getId();
-        int shard = Math.floorMod(name.hashCode(), 2);
+        String name = registerOf(sale);
+        int shard = shardOf(sale);
         var set = background
                 .call(gateway -> gateway.register(shard, name).thenCompose(saved -> gateway.compareAndSet(shard, name,
                         saved.version(), Codec.of(ChargeFile.Stored.class).encode(file))))

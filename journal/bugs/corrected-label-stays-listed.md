@@ -1,0 +1,13 @@
+# A mistyped id that had been corrected stayed listed
+
+**Found by** the tester of the operator's tools and a developer, both models.
+
+**How it showed.** A charge's label was corrected, and its money was followed. Its `unknown_payment` exceptions stayed open, and a repeat of its first event, as healing makes, raised a `contradiction`.
+
+**Cause.** The charge's file forgot its former name, so an earlier event looked like a new label.
+
+**Fix.** The file keeps its former names. One that still means no payment contradicts nothing, and nor does an id that the ledger never issued. Once the payment has the charge's notices, those that were listed under a former id are withdrawn.
+
+**Test.** `StripeNamesTest.aMistypedIdThatWasCorrectedLeavesNothingListed` and `aKeyThatWasCorrectedIsListedOnce`.
+
+**Cost.** Each event of such a charge takes a write for each of its notices. What lapsed under a mistyped key stays listed as `unmatched`, beside the `contradiction` that explains it.
