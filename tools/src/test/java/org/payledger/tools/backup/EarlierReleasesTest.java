@@ -136,7 +136,10 @@ class EarlierReleasesTest {
                 .containsExactlyInAnyOrderElementsOf(archive.balances());
         for (int i = 0; i < archive.payments().size(); i++) {
             Payment payment = archive.payments().get(i);
-            assertThat(ledger.payment(payment.id())).contains(payment);
+            // The client that recorded it knew fewer fields.
+            assertThat(ledger.payment(payment.id()).orElseThrow()).usingRecursiveComparison()
+                    .ignoringExpectedNullFields()
+                    .isEqualTo(payment);
             assertThat(ledger.pay("key-" + i, ReleaseArchive.payment(i)).join()).isInstanceOfSatisfying(
                     Outcome.Applied.class, retry -> assertThat(retry.replayed()).isTrue());
         }
