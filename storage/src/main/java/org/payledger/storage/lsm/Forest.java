@@ -24,8 +24,6 @@ final class Forest {
     private static final int BACKLOG_SHARES = 3;
     /** Beyond this, flushes get the loop's priority. With only what a busy loop leaves, they would soon stop it for seconds. */
     private static final int HURRIED_SHARES = 2;
-    /** A resident table that is smaller than this is never worth giving up. */
-    private static final long SMALL_TABLE_BYTES = 1 << 18;
 
     final LsmView reader;
     private final Path home;
@@ -187,11 +185,14 @@ final class Forest {
         for (int tree = 0; tree < trees.length; tree++) {
             Memtable table = active[tree];
             if (!table.resident) continue;
-            if (Residents.isMostlyGarbage(table)) {
+            if (table.bytes() > storage.maxResidentBytes(trees[tree].shape)) {
+                replace(tree, newMemtable(false, 0));
+                countResidents();
+            } else if (Residents.isMostlyGarbage(table)) {
                 Memtable copy = Residents.compact(table, written[tree], () -> newMemtable(true, 0));
                 replace(tree, copy != null ? copy : newMemtable(false, 0));
             } else if (table.entries.crowded() || (storage.spareResidentBytes() < 0
-                    && table.bytes() > Math.max(SMALL_TABLE_BYTES, storage.largeResidentBytes()))) {
+                    && table.bytes() > Math.max(Residents.SMALL_TABLE_BYTES, storage.largeResidentBytes()))) {
                 LOG.warn("{} in {} no longer fits in memory, and is read from disk until the next start",
                         trees[tree].shape.name(), home);
                 replace(tree, newMemtable(false, 0));

@@ -23,6 +23,7 @@ public final class LsmStorage implements Storage {
     /** However much else there is, the buffers keep one part in so many of their budget. */
     private static final int LEAST_BUFFER_SHARE = 8;
     private static final int RESIDENT_BYTES_PER_BUFFER_BYTE = 4;
+    private static final int HISTORY_SHARE = 16;
     private static final long MIN_BLOCK_CACHE_BYTES = 1 << 20;
 
     final ChunkPool chunks;
@@ -79,6 +80,12 @@ public final class LsmStorage implements Storage {
     long spareResidentBytes() {
         return Math.min(RESIDENT_BYTES_PER_BUFFER_BYTE * bufferBytes, maxLastingBytes - indexBytes)
                 - residentBytes.get();
+    }
+
+    /** Refunds and disputes pile up for ever, and old ones are seldom read, so they are resident only while they are few. */
+    long maxResidentBytes(Shape shape) {
+        if (!shape.name().equals(Table.PAYMENT_PARTS.name())) return Long.MAX_VALUE;
+        return Math.max(Residents.SMALL_TABLE_BYTES, bufferBytes / HISTORY_SHARE / Math.max(1, openStores.get()));
     }
 
     /** Some resident table is at least this large. */

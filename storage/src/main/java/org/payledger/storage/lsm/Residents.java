@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class Residents {
     /** A table's changes are flushed before they are so many that sorting them would take much memory. */
     static final int MAX_CHANGED_KEYS = 1 << 20;
+    /** A resident table that is smaller than this is never worth giving up. */
+    static final long SMALL_TABLE_BYTES = 1 << 18;
 
     /** The writer copies no more rows than this to be rid of garbage. */
     private static final int MAX_COPIED_BYTES = 4 << 20;
@@ -25,7 +27,8 @@ final class Residents {
     /** Reads a whole table from its runs, unless it does not fit in what is left. This blocks. */
     static @Nullable Memtable load(Tree tree, LsmStorage storage, Supplier<Memtable> empty) {
         if (tree.shape.use() != Shape.Use.REWRITTEN) return null;
-        if (rowsOf(tree) > 0 && rowsOf(tree) * LEAST_ROW_BYTES > storage.spareResidentBytes()) return null;
+        long room = Math.min(storage.spareResidentBytes(), storage.maxResidentBytes(tree.shape));
+        if (rowsOf(tree) > 0 && rowsOf(tree) * LEAST_ROW_BYTES > room) return null;
         Memtable table = empty.get();
         Probe key = new Probe(tree.placing);
         long counted = 0;

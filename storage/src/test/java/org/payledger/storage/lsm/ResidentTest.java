@@ -107,6 +107,29 @@ class ResidentTest {
     }
 
     @Test
+    void refundsAndDisputesLeaveMemoryLongBeforeTheyCouldCrowdOutTheAccounts(@TempDir Path root) {
+        Storage storage = Storage.create(16 * BUFFER_BYTES);
+        try (DurableStore store = storage.open(root.resolve("store"))) {
+            write(store, Table.ACCOUNTS, 1_000, 1);
+            write(store, Table.PAYMENT_PARTS, 1_000, 1);
+            assertThat(store.isResident(Table.PAYMENT_PARTS)).isTrue();
+            write(store, Table.PAYMENT_PARTS, 50_000, 2);
+            assertOnlyPartsAreOnDisk(store);
+            store.checkpoint(1, root.resolve("first")).join();
+        }
+        try (DurableStore store = storage.open(root.resolve("store"))) {
+            assertOnlyPartsAreOnDisk(store);
+        }
+    }
+
+    private static void assertOnlyPartsAreOnDisk(DurableStore store) {
+        assertThat(store.usage().residentBytes()).isLessThan(BUFFER_BYTES);
+        assertThat(store.isResident(Table.ACCOUNTS)).isTrue();
+        for (int row = 0; row < 50_000; row++)
+            assertThat(store.get(Table.PAYMENT_PARTS, key(row))).isEqualTo(value(2));
+    }
+
+    @Test
     void deletedRowsGiveTheirMemoryBack(@TempDir Path root) {
         try (DurableStore store = Storage.create(BUFFER_BYTES).open(root.resolve("store"))) {
             for (int row = 0; row < 200_000; row++) {
