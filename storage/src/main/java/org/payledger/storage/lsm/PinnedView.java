@@ -65,6 +65,16 @@ final class PinnedView implements StoreView {
     }
 
     @Override
+    public boolean isResident(Table table) {
+        enter();
+        try {
+            return view.isResident(table);
+        } finally {
+            leave();
+        }
+    }
+
+    @Override
     public void scan(Table table, byte[] from, RowVisitor visitor) {
         enter();
         try {

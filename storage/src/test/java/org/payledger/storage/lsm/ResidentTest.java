@@ -124,7 +124,10 @@ class ResidentTest {
 
     private static void assertOnlyPartsAreOnDisk(DurableStore store) {
         assertThat(store.usage().residentBytes()).isLessThan(BUFFER_BYTES);
-        assertThat(store.isResident(Table.ACCOUNTS)).isTrue();
+        try (StoreView view = store.view()) {
+            assertThat(view.isResident(Table.ACCOUNTS)).isTrue();
+            assertThat(view.isResident(Table.PAYMENT_PARTS)).as("to a worker that reads ahead").isFalse();
+        }
         for (int row = 0; row < 50_000; row++)
             assertThat(store.get(Table.PAYMENT_PARTS, key(row))).isEqualTo(value(2));
     }
