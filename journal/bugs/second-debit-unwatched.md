@@ -11,6 +11,7 @@
 `reconcile` names its total as differing while the debit is under way.
 
 A closed exception stays closed, so that of a first debit at first hid the second. The text now counts the charges that have failed, which makes each try a matter of its own.
+A failure closes the earlier try's exception even if the next debit is already under way, or a repeated event would list that debit twice.
 
 **Test.** `NoticeOrderTest.aSlowDebitIsOverdueOnlyAfterThreeWeeks` and `aSecondDebitIsListedOnceThoughTheFirstHadBeen`. The model demands the same. `JudgeTest.aDebitThatIsBookedForAPaymentThatHasFailedIsFound`.
 

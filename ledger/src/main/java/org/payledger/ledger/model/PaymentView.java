@@ -2,6 +2,7 @@ package org.payledger.ledger.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 
 /**
  * A payment as a caller sees it.
@@ -18,8 +19,23 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
      * @param processorId the processor's id, if the refund is listed under another; otherwise empty
      * @param reported false for a refund that a caller asked for, until the processor reports it, and for one that
      *        was made on a charge that has failed, and so counts for nothing
+     * @param ended present for the latter
      */
-    public record Line(Fact fact, String processorId, boolean reported, long reinstated) {}
+    public record Line(Fact fact, String processorId, boolean reported, long reinstated,
+            @Since(5) @Nullable Ended ended) {
+        public enum Ended {
+            WITH_ITS_CHARGE
+        }
+
+        public Line(Fact fact, String processorId, boolean reported, long reinstated) {
+            this(fact, processorId, reported, reinstated, null);
+        }
+
+        /** Whether it is a refund that counts by the caller's word alone. */
+        public boolean isWaiting() {
+            return !reported && ended == null && fact.type() == Fact.Type.REFUND_SUCCEEDED;
+        }
+    }
 
     static PaymentView of(Facts facts) {
         return new PaymentView(facts.totals(), null,

@@ -63,11 +63,6 @@ final class Anomalies {
         return rows.get(RowKeys.anomaly(digest(flagOf(payment, matter)))) != null;
     }
 
-    boolean isOpen(Recorded payment, Matter matter) {
-        Anomaly anomaly = rows.get(RowKeys.anomaly(digest(flagOf(payment, matter))));
-        return anomaly != null && anomaly.note() == null;
-    }
-
     void close(Recorded payment, Matter matter, String note) {
         close(digest(flagOf(payment, matter)), note);
     }

@@ -34,7 +34,7 @@ record OldReleases(Store store, PaymentRows rows, Anomalies anomalies) {
             var waiting = new PaymentView.Line(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.id(), amount), "", false, 0);
             anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the recorded refund " + refund.id()
                     + " still counts, but may only have released an earlier charge"),
-                    mayBeIn(state) && binding.charge() != null && !refund.tries().cancelled() && lines.contains(waiting)
+                    mayBeIn(state) && binding.charge() != null && lines.contains(waiting)
                             && refund.attempts().stream().noneMatch(binding::counts));
         }
     }

@@ -2,7 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Facts;
 import org.payledger.ledger.model.LedgerRules;
@@ -70,10 +69,7 @@ final class OverduePayments {
         for (Rows.Row<Rows.Present> row : slow.page(SLOW, key -> key[0] == SLOW[0], SLOW_CHARGES_PER_TICK).rows()) {
             Recorded payment = journal.read(RowKeys.positionOf(row.key()));
             if ((header.clock - payment.time()) / SLOW_CHARGE_FACTOR <= rules.pendingMicros()) return;
-            List<Matter> matters = slowMatters(payment);
-            if (matters.stream().noneMatch(matter -> anomalies.isOpen(payment, matter))) {
-                anomalies.raise(payment, matters.getLast());
-            }
+            anomalies.raise(payment, Matter.stillProcessing(endedCharges(payment)));
             slow.delete(row.key());
         }
     }
@@ -83,11 +79,18 @@ final class OverduePayments {
         if (isSilent(before) && !isSilent(after)) heardOf(payment.position());
         byte[] key = RowKeys.concat(SLOW, RowKeys.position(payment.position()));
         if (isSlow(after)) {
-            if (!isSlow(before) || after.triesAgain()) slow.put(key, new Rows.Present());
+            if (isSlow(before) && !after.triesAgain()) return;
+            slow.put(key, new Rows.Present());
+            closeTries(payment, endedCharges(payment));
         } else if (isSlow(before)) {
             slow.delete(key);
-            slowMatters(payment).forEach(matter -> anomalies.close(payment, matter, "a notification arrived"));
+            closeTries(payment, endedCharges(payment) + 1);
         }
+    }
+
+    private void closeTries(Recorded payment, int count) {
+        for (int ended = 0; ended < count; ended++)
+            anomalies.close(payment, Matter.stillProcessing(ended), "a notification arrived");
     }
 
     void heardOf(long payment) {
@@ -96,13 +99,12 @@ final class OverduePayments {
         }
     }
 
-    /** All that a payment's slow charges may have been listed as. The last is for its present state. */
-    private List<Matter> slowMatters(Recorded payment) {
-        int ended = header.follows(RuleVersion.V0_5)
+    /** Version 4 told no try from another. */
+    private int endedCharges(Recorded payment) {
+        return header.follows(RuleVersion.V0_5)
                 && journal.sequel(payment.position()) instanceof Sequel.Totalled(PaymentState state, _)
                         ? (int) state.attempts().stream().filter(Binding::hasEnded).count()
                         : 0;
-        return IntStream.rangeClosed(0, ended).mapToObj(Matter::stillProcessing).toList();
     }
 
     private boolean isSlow(Binding binding) {

@@ -77,7 +77,7 @@ final class PaymentViews {
             boolean failed = (refund.failed() || !refund.tries().failures().isEmpty())
                     && !paidOut.contains(refund.id());
             return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
-                    counted.effect.amount()), "", false, 0);
+                    counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE);
         }
         Fact.Type type = counted.reported ? refund.fact().type() : Fact.Type.REFUND_SUCCEEDED;
         return new Line(new Fact(type, renamed ? alias : refund.id(), counted.effect.amount()),

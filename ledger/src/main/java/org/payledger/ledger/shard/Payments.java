@@ -194,21 +194,25 @@ final class Payments {
         return parts > query.mostParts() ? new Reply.Large(parts) : viewed(new Reply.Found(payment));
     }
 
-    /**
-     * Whether a notice that version 4 applied is worth applying again. A refund that was paid out of a failed charge is
-     * not: it would stop counting, and only its next event would list that.
-     */
+    /** Whether a notice that version 4 applied is worth applying again. */
     boolean meansMoreAtVersion5(long position, Notice notice) {
         if (!(journal.sequel(position) instanceof Sequel.Totalled(PaymentState state, _))) return false;
         return switch (notice) {
             case Notice.Processing _ ->
                 new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
             case Notice.Captured _ -> OldReleases.mayBeIn(state);
-            case Notice.Refund(Charge charge, Fact fact, String request, _) ->
-                fact.type() == Fact.Type.REFUND_FAILED || (!request.isEmpty() && state.attempts().stream()
-                        .noneMatch(attempt -> Binding.hasEnded(attempt) && attempt.charge().isSameAs(charge)));
+            case Notice.Refund(_, Fact fact, String request, _) ->
+                (fact.type() == Fact.Type.REFUND_FAILED || !request.isEmpty()) && !hasPaidOut(position, state);
             default -> false;
         };
+    }
+
+    /** Whether a refund has outlived its charge. A request may be standing in for it, and only that charge's events would list it. */
+    private boolean hasPaidOut(long position, PaymentState state) {
+        List<PaymentState.Attempt> attempts = state.attempts();
+        return attempts.stream().anyMatch(Binding::hasEnded) && rows.parts(position).stream()
+                .anyMatch(part -> part instanceof PaymentPart.Refund refund && refund.noticed() > 0 && !refund.failed()
+                        && refund.attempt() != Binding.NO_CHARGE && Binding.hasEnded(attempts.get(refund.attempt())));
     }
 
     /** Whether a notice says no more than that its payment succeeded. */

@@ -103,6 +103,10 @@ final class BackfillTest extends LedgerScript {
             ask id=x amount=300; unrefund charge=c amount=300 | fail charge=c; succeed charge=d | 1000
             ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c; refund charge=d id=y amount=300 for=a \
             | succeed charge=d | 700
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; refund charge=c id=y amount=300 for=a; fail charge=c \
+            | succeed charge=d | 700
+            ask id=a amount=300; refund charge=c amount=300 for=a; fail charge=c; refund charge=d id=y amount=300 for=a \
+            | succeed charge=d | 400
             ask id=a amount=300; refund charge=c captured=1000 amount=300 for=a; fail charge=c | succeed charge=d | 700
             """)
     void refundsEndWithWhatTheProcessorKept(String before, String after, long merchant) {

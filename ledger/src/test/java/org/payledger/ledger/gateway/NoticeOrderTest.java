@@ -216,8 +216,10 @@ final class NoticeOrderTest {
         ledger.sweepAfter(22 * LedgerScript.DAY);
         Story.playAll(ledger, payment, story);
         ledger.sweepAfter(22 * LedgerScript.DAY);
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
-        Story.play(ledger, payment, "succeed charge=c captured=1000");
+        assertThat(ledger.open()).singleElement().asString().contains("PENDING_TOO_LONG", "after 1 that failed");
+        ledger.closeAll();
+        Story.playAll(ledger, payment, story);
+        ledger.sweepAfter(0);
         assertThat(ledger.open()).isEmpty();
     }
 
@@ -301,31 +303,14 @@ final class NoticeOrderTest {
                 ledger.open().stream().map(listed -> listed.anomaly().detail()).sorted().toList());
         assertThat(List.of(end.merchant, end.disputes)).containsExactly(shares.merchant(), shares.disputes());
         assertThat(view.totals().deductions()).as("the sums of what %s lists", steps).isEqualTo(Deductions.of(
-                sum(view, Fact.Type.REFUND_SUCCEEDED) - paidOutOfFailedCharges(view, steps),
+                sum(view, Fact.Type.REFUND_SUCCEEDED),
                 sum(view, Fact.Type.DISPUTE_LOST),
                 sum(view, Fact.Type.DISPUTE_OPENED)));
         return end;
     }
 
-    /** Such refunds are listed, and count for nothing. */
-    private static long paidOutOfFailedCharges(PaymentView view, List<String> steps) {
-        Set<String> failed = steps.stream().filter(step -> step.startsWith("fail") && !step.contains("account="))
-                .map(Story::charge).filter(charge -> !charge.isEmpty()).collect(Collectors.toSet());
-        Set<String> ids = steps.stream()
-                .filter(step -> step.startsWith("refund") && failed.contains(Story.charge(step)))
-                .flatMap(step -> Stream.of(Story.id(step), Story.label(step))).collect(Collectors.toSet());
-        Set<String> ofBound = steps.stream()
-                .filter(step -> step.contains("refund") && view.charge() != null
-                        && view.charge().id().equals(Story.charge(step)))
-                .map(Story::label).collect(Collectors.toSet());
-        return view.lines().stream().filter(line -> !line.reported()).map(PaymentView.Line::fact)
-                .filter(fact -> fact.type() == Fact.Type.REFUND_SUCCEEDED && ids.contains(fact.id())
-                        && !ofBound.contains(fact.id()))
-                .mapToLong(Fact::amount).sum();
-    }
-
     private static long sum(PaymentView view, Fact.Type type) {
-        return view.lines().stream().filter(line -> line.fact().type() == type)
+        return view.lines().stream().filter(line -> line.fact().type() == type && line.ended() == null)
                 .mapToLong(line -> Math.max(0, line.fact().amount() - line.reinstated())).sum();
     }
 
