@@ -10,7 +10,7 @@
 
 **Test.** `StripeBouncesTest.thatIsWithdrawnOnceTheRequestsOwnNoticeHasCome`.
 
-**Cost.** A read of the payment for each event of a charge that has such a note. If a third charge or a notification in the ledger's own format settles the request, it takes
+**Cost.** A read of the payment for each event of a charge that has such a note. If a later charge that collects the payment, or a notification in the ledger's own format, settles the request, it takes
 one more event of the second charge to withdraw it.
 
 **What did not work.** Taking every such release for the request ends with the right money, but meanwhile shows a refund as failed that is about to be made.

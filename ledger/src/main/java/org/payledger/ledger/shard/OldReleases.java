@@ -1,8 +1,9 @@
 package org.payledger.ledger.shard;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.payledger.ledger.model.Anomaly;
-import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
@@ -28,13 +29,13 @@ record OldReleases(Store store, PaymentRows rows, Anomalies anomalies) {
         }
         long amount = PaymentTerms.of(payment).amount();
         List<PaymentPart> parts = rows.parts(payment.position());
-        List<PaymentView.Line> lines = PaymentViews.of(binding, parts).lines();
+        Set<String> waiting = PaymentViews.of(binding, parts).lines().stream().filter(PaymentView.Line::isWaiting)
+                .map(line -> line.fact().id()).collect(Collectors.toSet());
         for (PaymentPart part : parts) {
             if (!(part instanceof PaymentPart.Refund refund) || refund.asked() != amount) continue;
-            var waiting = new PaymentView.Line(new Fact(Fact.Type.REFUND_SUCCEEDED, refund.id(), amount), "", false, 0);
             anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the recorded refund " + refund.id()
                     + " still counts, but may only have released an earlier charge"),
-                    mayBeIn(state) && binding.charge() != null && lines.contains(waiting)
+                    mayBeIn(state) && binding.charge() != null && waiting.contains(refund.id())
                             && refund.attempts().stream().noneMatch(binding::counts));
         }
     }

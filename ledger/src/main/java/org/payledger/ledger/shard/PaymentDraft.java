@@ -135,6 +135,7 @@ final class PaymentDraft {
                 known.collected() || collected, known.failed() || ended, known.deductions());
         visible |= next.collected() != known.collected() || next.failed() != known.failed()
                 || next.processing() != known.processing() || next.charge().captured() != known.charge().captured();
+        visible |= version5 && next.charge().trusted() != known.charge().trusted();
         attempts.set(attempt, next);
         // A repeated failure counts too, since version 4 cancelled nothing.
         if (version5 && storedParts > 0 && cancels(next) && (ended || !cancels(known))) {

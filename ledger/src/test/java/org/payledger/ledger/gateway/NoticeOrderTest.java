@@ -21,9 +21,12 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Deductions;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Facts;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.PaymentTerms;
 import org.payledger.ledger.model.PaymentView;
@@ -168,6 +171,18 @@ final class NoticeOrderTest {
                             .containsExactly(new Fact(Fact.Type.REFUND_SUCCEEDED, "a", 300));
                     assertThat(ledger.balance("shop")).isEqualTo(1000);
                 });
+    }
+
+    @Test
+    void theJournalShowsThatAChargeHasBecomeTrusted() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.play(ledger, payment, "process charge=c account=z");
+        Notice trusted = new Notice.Processing(new Charge("z", "c", "USD", Story.AMOUNT, 0, 0, true));
+        ledger.notify(payment, trusted);
+        ledger.notify(payment, trusted);
+        assertThat(ledger.await(ledger.gateway.timeline(payment.id(), null, 10)).orElseThrow().data()).hasSize(3).last()
+                .extracting(last -> ((Cause.Reported) last.cause()).notice()).isEqualTo(trusted);
     }
 
     @Test

@@ -53,6 +53,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
             if (opened.mayHaveGoneBack()) file.settle(Complaints.disproved(file));
             restate(file, overtaken);
+            settleDoubts(file, naming);
             if (file.vouched && !event.account().isEmpty() && api.remote() != null)
                 connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
@@ -64,13 +65,25 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         return Problem.unavailable("other nodes keep changing what is known of this charge");
     }
 
-    /** Lists a matter for another charge, whose events will settle it. */
-    private void complainOf(Charge charge, String complaint) {
+    /** The refund of a failed charge may have ended a request that is in doubt in the file of the payment's charge. */
+    private void settleDoubts(ChargeFile file, Naming naming) {
+        if (!file.state.failed() || file.all().stream().noneMatch(Adjustment::isRefund)) return;
+        Charge bound = naming.view().charge();
+        if (bound != null) review(bound, List.of());
+    }
+
+    /** Judges the exceptions of another charge again, and adds some that its events will settle. */
+    private void review(Charge charge, List<String> more) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, charge.account(), charge.id());
-            opened.file.list(Stream.concat(opened.file.listed.stream(), Stream.of(complaint)).distinct().toList());
+            ChargeFile file = opened.file;
+            if (more.isEmpty() && file.listed.isEmpty()) return;
+            List<String> standing = complaints(file);
+            file.list(Stream
+                    .concat(file.listed.stream().filter(one -> file.isFull() || standing.contains(one)), more.stream())
+                    .distinct().toList());
             if (!opened.save()) continue;
-            restate(opened.file, false);
+            restate(file, false);
             return;
         }
         throw contended();
@@ -106,7 +119,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (file.name == null) return agrees;
         var recollection = new Recollection(ledger, naming, file);
         recollection.recallDisputes();
-        recollection.recallRequests(this::complainOf);
+        recollection.recallRequests((bound, doubt) -> review(bound, List.of(doubt)));
         for (Adjustment overtaken : recollection.overtakenRefunds()) {
             file.forget(overtaken);
             api.object(Sighting.Kind.REFUND, overtaken.id(), file.account)

@@ -50,8 +50,7 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
 
     /** The recorded refunds that the payment's charge has not reported. */
     static List<Fact> requests(PaymentView view) {
-        return view.lines().stream().filter(line -> !line.reported()).map(PaymentView.Line::fact)
-                .filter(fact -> fact.type() == Fact.Type.REFUND_SUCCEEDED).toList();
+        return view.lines().stream().filter(PaymentView.Line::isWaiting).map(PaymentView.Line::fact).toList();
     }
 
     void recallDisputes() {

@@ -160,6 +160,31 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
+    void soItIsOnceAnotherReleaseHasEndedTheRequest() {
+        sale().authorize().release(Map.of());
+        record("label", sale().authorize().release(labelFor("label")));
+        List<Event> late = rig.account.take();
+        sale().pay();
+        rig.push();
+        rig.send(late);
+        expect("succeeded 10000");
+    }
+
+    @Test
+    void whatAFailedChargePaidOutIsNoRequestThatAReleaseMayBe() {
+        Sale debit = sale().submitDebit().succeed();
+        debit.refund(10_000);
+        debit.bounce();
+        rig.push();
+        sale().authorize().release(Map.of());
+        List<Event> late = rig.account.take();
+        sale().pay();
+        rig.push();
+        rig.send(late);
+        expect("succeeded 10000", "excess");
+    }
+
+    @Test
     void cancelingAnIntentFromAnEarlierUseOfAKeyFailsNoPayment() {
         Sale abandoned = rig.sale("again", 700);
         abandoned.intent.setCreated(rig.account.second);
