@@ -18,4 +18,4 @@ At first an account that had been opened again was not looked at after a later l
 
 **What failed.** Looking only at accounts with a part on the forced shard missed 6 of 1,620 stories. Every account that the walk meets is now looked at.
 
-**What is left.** At version 4 no account can be opened again.
+**What is left.** At version 4 no account can be opened again, since 0.4.0 could not apply such a command (`MendingAtVersion4Test`, where that is expected to fail). Looking again at `finalize` would pay twice if the operator had transferred the amount by then.

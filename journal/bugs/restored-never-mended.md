@@ -12,6 +12,6 @@ an earlier restore had forgotten. The audit reads the home again, and names a li
 not checked.
 
 **Tests.** `MendingTest.aRestoredLedgerFinishesTheMending`, `ForcedQuorumTest.aBackupCarriesTheMending`, `DamageTest.aHomeThatTakesAnOpenSubAccountForRetiredIsNamed`
-and `booksThatHaveYetToBeMendedAreNotCalledCorrect`.
+and `booksThatHaveYetToBeMendedAreNotCalledCorrectOrWrong`.
 
 **Cost.** `restore` opens every shard's store, and not only shard 0's.

@@ -8,6 +8,6 @@
 
 **Fix.** If a shard is unmended when the check begins, or is forced while it runs, the report leaves out all findings of rights and keys, and the command exits 3. Damage to a replica is still named.
 
-**Test.** `DamageTest.whatAMendingHasYetToRepairIsNoFinding`.
+**Test.** `DamageTest.booksThatHaveYetToBeMendedAreNotCalledCorrectOrWrong`.
 
 **Cost.** Two more questions to each shard. True findings of those two kinds wait until the mending has ended.

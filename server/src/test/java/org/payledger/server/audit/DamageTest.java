@@ -31,6 +31,7 @@ import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Outcome;
@@ -159,7 +160,7 @@ class DamageTest {
     }
 
     @Test
-    void whatAMendingHasYetToRepairIsNoFinding() {
+    void booksThatHaveYetToBeMendedAreNotCalledCorrectOrWrong() {
         rig.call(gateway -> gateway.compareAndSet(1, Mended.REGISTER, 0,
                 Mended.set(Register.UNSET, Mended.DUE).value()));
         forgetOpenSubAccounts();
@@ -171,6 +172,19 @@ class DamageTest {
         assertThat(report.unchecked()).containsExactly("Shard 1: it is still being mended after a forced quorum.");
     }
 
+    @Test
+    void aClaimOfAnUnknownSlotAccountsForItsTransaction() {
+        Row claim = someRowOf(Table.CLAIMS);
+        byte[] rebuilt = RowKeys.key(new KeyHash(KeyHash.UNKNOWN_SLOT, RowKeys.digestOf(claim.key)));
+        for (int node = 0; node < rig.nodes.size(); node++) {
+            change(node, claim.shard, store -> {
+                store.delete(claim.table, claim.key);
+                store.put(claim.table, rebuilt, claim.value);
+            });
+        }
+        assertClean();
+    }
+
     private void forgetOpenSubAccounts() {
         HomeView home = rig.call(gateway -> gateway.home("m")).orElseThrow();
         List<Link> forgetful = home.links().stream().map(
@@ -180,14 +194,6 @@ class DamageTest {
             change(node, home.shard(), store -> store.put(Table.SPANS, RowKeys.account("m"),
                     Codec.of(AccountRow.Span.class).encode(new AccountRow.Span(forgetful))));
         }
-    }
-
-    @Test
-    void booksThatHaveYetToBeMendedAreNotCalledCorrect() {
-        rig.call(gateway -> gateway.compareAndSet(1, Mended.REGISTER, 0,
-                Mended.set(Register.UNSET, Mended.DUE).value()));
-        assertThat(rig.verify().unchecked())
-                .containsExactly("Shard 1: it is still being mended after a forced quorum.");
     }
 
     @Test
