@@ -265,11 +265,9 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     /** A forced quorum on shard 0 can lose a revocation that the other shards or this node remember. */
     private CompletableFuture<?> repair(Register read) {
-        KeyTable table = KeyTable.of(read);
-        return table.live(root).stream().filter(key -> revoked.contains(key.number())).findFirst()
-                .<CompletableFuture<?>>map(
-                        key -> gateway.compareAndSet(REGISTER, read.version(), table.retiring(key, root).encode()))
-                .orElse(CompletableFuture.completedFuture(true));
+        return KeyTable.of(read).live(root).stream().anyMatch(key -> revoked.contains(key.number()))
+                ? KeyReview.retire(gateway, root, revoked)
+                : CompletableFuture.completedFuture(true);
     }
 
     private long pollMillis() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -57,20 +58,36 @@ public final class KeyReview {
 
     private static CompletableFuture<Boolean> review(Gateway gateway, ApiKey root, int forced,
             Supplier<CompletableFuture<Boolean>> recover) {
-        return recover.get().thenCompose(whole -> Rescue.handedAfter(gateway, forced)
-                .thenCompose(rescue -> edit(gateway, table -> {
-                    KeyTable trusted = whole ? table : distrusting(table, root, rescue);
-                    return rescue.map(left -> trusted.rescuedBy(left.key(), root)).orElse(trusted);
-                })));
+        return recover.get()
+                .thenCompose(whole -> Rescue.handedAfter(gateway, forced).thenCompose(rescue -> edit(gateway,
+                        table -> rescued(whole ? table : distrusting(table, root, rescue), root, rescue))));
     }
 
-    /** Root can be revoked only once another admin key exists, and the operator then goes over to that. */
+    /** Records revocations that the table has lost, whatever keys are left. */
+    static CompletableFuture<Boolean> retire(Gateway gateway, ApiKey root, Set<Long> numbers) {
+        return gateway.forcedQuorums(0).thenCompose(forced -> Rescue.handedAfter(gateway, forced))
+                .thenCompose(rescue -> edit(gateway, table -> {
+                    KeyTable left = table;
+                    for (ApiKey key : table.live(root)) {
+                        if (numbers.contains(key.number())) left = left.retiring(key, root);
+                    }
+                    return rescued(left, root, rescue);
+                }));
+    }
+
+    private static KeyTable rescued(KeyTable table, ApiKey root, Optional<Rescue> rescue) {
+        return rescue.map(left -> table.rescuedBy(left.key(), root)).orElse(table);
+    }
+
+    /**
+     * Root can be revoked only once another admin key exists, and the operator then goes over to that. It stays on all the
+     * same if no new key can take its place.
+     */
     private static KeyTable distrusting(KeyTable table, ApiKey root, Optional<Rescue> rescue) {
-        boolean operatorHasRoot = rescue.map(left -> left.operatorsHash().equals(root.hash())).orElse(true);
+        if (rescue.isEmpty()) return table.restored();
         // Another node may have finished this review already.
-        List<ApiKey> old = table.created().stream().filter(key -> !rescue.map(Rescue::key).equals(Optional.of(key)))
-                .toList();
-        return operatorHasRoot && old.stream().noneMatch(ApiKey::isAdmin)
+        List<ApiKey> old = table.created().stream().filter(key -> !key.equals(rescue.get().key())).toList();
+        return rescue.get().operatorsHash().equals(root.hash()) && old.stream().noneMatch(ApiKey::isAdmin)
                 ? table.turningOff(old)
                 : table.turningOff(old).turningOff(List.of(root));
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
@@ -275,7 +276,10 @@ final class Revocations {
                         whole.stream().flatMap(List::stream).distinct().limit(LONGEST_LIST).toList()))
                 .thenCompose(_ -> whole.size() >= quorum(shards)
                         ? regain(admins, whole)
-                        : CompletableFuture.completedFuture(false));
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(all -> KeyReview
+                        .retire(gateway, root, whole.stream().flatMap(List::stream).collect(Collectors.toSet()))
+                        .thenApply(_ -> all));
     }
 
     /**

@@ -154,9 +154,50 @@ class KeysAfterLossTest {
 
     @Test
     void theRootKeyStaysRevokedThoughTheSurvivorNeverHeardOfThat() {
+        revokeAndLoseThat(lost, anAdminKeyMadeOn(survivor), ROOT_ID, 0, 1);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescueByAnOperatorWith(ROOT_KEY))).containsExactly(401, 200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it hands over no new key to take root's place", withExceptions = AssertionError.class)
+    void alsoIfTheSurvivorRanTheReleaseBefore() {
+        revokeAndLoseThat(lost, anAdminKeyMadeOn(survivor), ROOT_ID, 0, 1);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY)).containsExactly(401);
+    }
+
+    @Test
+    void rootIsNotTurnedOffWithNoNewKeyToTakeItsPlace() {
         String admin = anAdminKeyMadeOn(survivor);
-        revokeAndLoseThat(lost, admin, ROOT_ID, 0, 1);
+        ledger.force(0);
+        ledger.force(1);
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, admin)).containsExactly(200, 401);
+    }
+
+    /** The survivor's table has no admin key but root, and only shard 1 knows that root is revoked. */
+    private String loseRootsRevocationAndEveryTraceOfItsReplacement() {
+        String admin = anAdminKeyMadeOn(lost);
+        revokeAndLoseThat(lost, admin, ROOT_ID, 0);
+        loseRegister(KeyTable.REGISTER);
+        // No spare key is put back after a second forced quorum.
+        ledger.force(0);
+        return rescueByAnOperatorWith(ROOT_KEY);
+    }
+
+    @Test
+    void theNewKeyWorksIfTheReviewFindsTheLastAdminKeyRevoked() {
+        String rescue = loseRootsRevocationAndEveryTraceOfItsReplacement();
+        assertThat(statusesOnTheSurvivor(rescue, ROOT_KEY)).containsExactly(200, 401);
+    }
+
+    @Test
+    void andIfThatIsFoundOnlyAfterTheReview() throws InterruptedException {
+        String rescue = loseRootsRevocationAndEveryTraceOfItsReplacement();
+        ledger.down().add(1);
         try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(status(node, rescue)).isEqualTo(401);
+            ledger.down().clear();
+            while (status(node, rescue) != 200)
+                Thread.sleep(50);
             assertThat(status(node, ROOT_KEY)).isEqualTo(401);
         }
     }
