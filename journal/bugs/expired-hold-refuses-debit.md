@@ -14,4 +14,4 @@ Using the index that there was would have needed no new row. But its keys leave 
 **Tests.** `ClockJumpsTest.afterDowntimeNoDebitIsRefusedThatTheExpiredHoldWouldPay` and `onceTheClocksAreBackAHoldRefusesDebitsAgain`, and `LedgerTimeTest.whileThatReplicaStaysAwayNoDebitIsRefusedForAHoldThatMayHaveExpired`.
 `catchingUpAfterRunningSlowLengthensNoHold` demanded a 402 at a moment when the clocks are past `expires`. It now demands the 503 there, and that the funds are still held.
 
-**Cost.** One more row for each open hold, and a rule that an upgraded cluster gets at `finalize`. A payment that has its funds does no more work. A hold from before `finalize` is listed only when ledger time reaches its `expires`.
+**Cost.** One more row for each open hold, and a rule that an upgraded cluster gets at `finalize`. A payment that has its funds does no more work.

@@ -16,6 +16,9 @@ final class DoubtedHolds {
 
     private record Listed(long amount, long placedAt) {}
 
+    /** Lists the holds from before version 5. */
+    final HoldWalk walk;
+
     private final Rows<Listed> rows;
     private final Header header;
     private final Leaps leaps;
@@ -24,6 +27,7 @@ final class DoubtedHolds {
         rows = new Rows<>(store, Table.DEADLINES, Listed.class);
         this.header = header;
         this.leaps = leaps;
+        walk = new HoldWalk(store, RowKeys.HOLDS_DATED, this::watch);
     }
 
     void watch(Recorded hold) {
@@ -35,9 +39,11 @@ final class DoubtedHolds {
         if (header.follows(RuleVersion.V0_5)) rows.delete(key(hold));
     }
 
-    /** What such holds have set aside, or all that is held if it would take more than a page to tell. */
+    /** What such holds have set aside, or all that is held if that cannot be told yet, or not from one page. */
     Exact amount(Account account) {
         if (!header.follows(RuleVersion.V0_5) || account.sums().held().signum() == 0) return Exact.ZERO;
+        // A leap puts a deadline off by no more than its length.
+        if (!walk.isPast(leaps.latestDate() + leaps.microsSince(0))) return account.sums().held();
         byte[] prefix = prefix(account.id());
         Rows.Page<Listed> page = rows.page(prefix,
                 key -> RowKeys.startsWith(key, prefix) && expiry(key, prefix) <= leaps.latestDate(), ROWS_PER_PAGE);

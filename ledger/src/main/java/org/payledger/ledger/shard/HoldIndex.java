@@ -2,7 +2,6 @@ package org.payledger.ledger.shard;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
@@ -18,21 +17,17 @@ import org.payledger.ledger.store.Table;
 final class HoldIndex {
     private static final int ROWS_PER_PAGE = 1000;
 
-    /** @param next the first deadline that has not been looked at, or null once all have */
-    private record Progress(byte @Nullable [] next) {}
+    final HoldWalk walk;
 
     private final Rows<Long> amounts;
-    private final Rows<Progress> progressRow;
     private final Header header;
     private final Leaps leaps;
-    private Progress progress;
 
     HoldIndex(Store store, Header header, Leaps leaps) {
         amounts = new Rows<>(store, Table.DEADLINES, Long.class);
-        progressRow = new Rows<>(store, Table.REGISTERS, Progress.class);
         this.header = header;
         this.leaps = leaps;
-        progress = Objects.requireNonNullElse(progressRow.get(RowKeys.HOLDS_INDEXED), new Progress(RowKeys.FIRST));
+        walk = new HoldWalk(store, RowKeys.HOLDS_INDEXED, this::add);
     }
 
     void add(Recorded hold) {
@@ -43,28 +38,9 @@ final class HoldIndex {
         amounts.delete(key(hold));
     }
 
-    /** Looks at up to {@code limit} more of earlier releases' holds, if any is left, and returns how many. */
-    int catchUp(Rows<Rows.Present> deadlines, Journal journal, int limit) {
-        if (progress.next == null) return 0;
-        Rows.Page<Rows.Present> page = deadlines.page(progress.next,
-                key -> key[0] < RowKeys.HOLDS_BY_ACCOUNT[0], Math.min(limit, 2 * ROWS_PER_PAGE));
-        for (Rows.Row<Rows.Present> row : page.rows()) {
-            Recorded hold = journal.read(RowKeys.positionOf(row.key()));
-            if (journal.track(hold).sequel() == null) add(hold);
-        }
-        progress = new Progress(page.next().length == 0 ? null : page.next());
-        progressRow.put(RowKeys.HOLDS_INDEXED, progress);
-        return page.rows().size();
-    }
-
-    boolean isComplete() {
-        return progress.next == null;
-    }
-
     /** Whether every hold that has expired is in the index. */
     boolean isCurrent() {
-        byte[] next = progress.next;
-        return next == null || (next.length > 0 && ByteBuffer.wrap(next).getLong() > header.clock);
+        return walk.isPast(header.clock);
     }
 
     /** Some of an account's expired holds. Each key ends with the hold's position. */

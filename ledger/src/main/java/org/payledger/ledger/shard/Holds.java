@@ -57,7 +57,7 @@ final class Holds {
 
     /** Whether a tick would expire or index nothing. */
     boolean isIdle() {
-        return index.isComplete() && !mayBeOpen;
+        return index.walk.isComplete() && !mayBeOpen;
     }
 
     void beginEntry() {
@@ -126,6 +126,7 @@ final class Holds {
         Rows.Page<Long> expired = index.expired(account.id(), allowance);
         allowance -= expired.rows().size();
         expired.rows().forEach(row -> release(journal.read(RowKeys.positionOf(row.key())), true));
+        catchUpDoubted();
         return swept && expired.next().length == 0 && index.isCurrent();
     }
 
@@ -163,6 +164,7 @@ final class Holds {
             allowance = EXPIRIES_PER_ENTRY;
         }
         sweep();
+        catchUpDoubted();
         if (mayBeOpen && !placedSinceTick) recall();
         placedSinceTick = false;
     }
@@ -182,7 +184,7 @@ final class Holds {
             if (left > 0) {
                 long at = header.clock + (header.follows(RuleVersion.V0_5) ? Ageing.slowed(left) : left);
                 deadlines.put(RowKeys.timed(RowKeys.FIRST, at, hold.position()), new Rows.Present());
-                // It may be from before version 5.
+                // It may have moved behind the walk.
                 doubted.watch(hold);
             } else {
                 release(hold, true);
@@ -192,7 +194,11 @@ final class Holds {
     }
 
     private void catchUpIndex() {
-        allowance -= index.catchUp(deadlines, journal, allowance);
+        allowance -= index.walk.advance(deadlines, journal, allowance);
+    }
+
+    private void catchUpDoubted() {
+        if (header.follows(RuleVersion.V0_5)) allowance -= doubted.walk.advance(deadlines, journal, allowance);
     }
 
     /** The latest time at which a hold ends. The sweep ends it sooner by as much as ledger time has run slow, or a leap was {@link Witnessed}. */

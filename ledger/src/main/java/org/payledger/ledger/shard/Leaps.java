@@ -17,7 +17,8 @@ import org.payledger.ledger.store.Table;
  * since ledger time can never come back. Only an operator moves the time that far.
  */
 final class Leaps {
-    private static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
+    static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     /** As for a leader's stopwatch, so that one monotonic clock that has jumped ages no hold by more. */
     private static final long LONGEST_WITNESSED_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
@@ -30,12 +31,16 @@ final class Leaps {
     private final boolean founding;
     /** For the end of each leap, the length of all leaps up to there. */
     private final NavigableMap<Long, Long> totals = new TreeMap<>();
-    /** From each of these times on, how far ledger time was behind a date that it did not follow. */
-    private final NavigableMap<Long, Long> lags = new TreeMap<>();
+    /** Behind most clocks. Such a lag proves real if ledger time catches up. */
+    private final Lags lags;
+    /** Behind the later half of the clocks. That may be one wrong clock, so it excuses a hold only while it lasts. */
+    private final Lags ties;
     private long dateMicros;
     private boolean dateIgnored;
     /** How far the clocks have jumped ahead of the leader's date, while the nodes doubt that. */
     private long doubtedMicros;
+    /** How far half of the clocks are ahead of it, while there is no majority for either half. */
+    private long tiedMicros;
 
     /** @param founding false for a shard that is added later, which takes its first time from the other shards */
     Leaps(Store store, Header header, boolean founding) {
@@ -49,17 +54,14 @@ final class Leaps {
             count(rows.codec().decode(value));
             return true;
         });
-        store.scan(Table.REGISTERS, RowKeys.LAG, (key, value) -> {
-            if (!RowKeys.startsWith(key, RowKeys.LAG)) return false;
-            Gap lag = rows.codec().decode(value);
-            lags.put(lag.from(), lag.length());
-            return true;
-        });
+        lags = new Lags(store, RowKeys.LAG);
+        ties = new Lags(store, RowKeys.TIE);
     }
 
-    /** Takes the jump of the clocks that the next log entry's date leaves out. */
+    /** Takes how far the clocks are beyond the next log entry's date. It is negated if only half of them are. */
     void doubt(long micros) {
-        doubtedMicros = micros;
+        doubtedMicros = Math.max(0, micros);
+        tiedMicros = Math.max(0, -micros);
     }
 
     /** The time of a new log entry. It is later than the last, even if the leader's date has gone back. */
@@ -78,10 +80,8 @@ final class Leaps {
                 downtimeCounts ? LONGEST_OUTAGE_MICROS : TOLERANCE_MICROS);
         long seen = header.ageing.seenUntil(stopwatch);
         if (runsSlowAt(time)) slowing.add(Math.max(0, header.clock + seen - time));
-        long lag = lagBehindClocks(time);
-        if ((lag == 0 && lags.isEmpty()) || Math.abs(lag - lagAt(time)) <= TOLERANCE_MICROS) return;
-        rows.put(RowKeys.timed(RowKeys.LAG, time, 0), new Gap(time, time + lag));
-        lags.put(time, lag);
+        lags.note(time, lagBehindClocks(time));
+        ties.note(time, lagBehindLaterHalf(time));
     }
 
     /** Called before another shard's time carries the clock forward. */
@@ -111,22 +111,22 @@ final class Leaps {
 
     /** Whether the date has reached a deadline that was set in ledger time, which may have lagged even then. */
     boolean dateHasReached(long deadline, long setAt) {
-        return deadline + lagThatProvedReal(setAt) <= latestDate();
+        return deadline + Math.max(lagThatProvedReal(setAt), tieThatHasLasted(setAt)) <= latestDate();
     }
 
     /** The latest that the date may be, by the clocks. */
     long latestDate() {
         // A date that is only a little behind ledger time is skew between clocks, and not the end of a jump.
-        long clocks = dateMicros + doubtedMicros;
+        long clocks = dateMicros + doubtedMicros + tiedMicros;
         return header.clock - clocks <= TOLERANCE_MICROS ? Math.max(header.clock, clocks) : clocks;
     }
 
     /** The lag at a time, less what has since gone because the clocks came back, and not because ledger time caught up. */
     private long lagThatProvedReal(long time) {
-        long lag = lagAt(time);
+        long lag = lags.at(time);
         if (!header.follows(RuleVersion.V0_5)) return Math.min(lag, lagMicros());
         if (lag == 0) return 0;
-        for (Map.Entry<Long, Long> later : lags.tailMap(time, false).entrySet())
+        for (Map.Entry<Long, Long> later : lags.after(time).entrySet())
             lag = Math.min(lag, later.getValue() + microsUpTo(later.getKey()) - microsUpTo(time));
         return lag;
     }
@@ -160,9 +160,13 @@ final class Leaps {
         return header.follows(RuleVersion.V0_5) && time - dateMicros > TOLERANCE_MICROS;
     }
 
-    private long lagAt(long time) {
-        Map.Entry<Long, Long> last = lags.floorEntry(time);
-        return last == null ? 0 : last.getValue();
+    private long lagBehindLaterHalf(long time) {
+        return tiedMicros == 0 || time < Ageing.BEFORE_ANY_LEDGER ? 0 : Math.max(0, dateMicros + tiedMicros - time);
+    }
+
+    private long tieThatHasLasted(long since) {
+        long lag = Math.min(ties.at(since), lagBehindLaterHalf(header.clock));
+        return lag == 0 ? 0 : ties.after(since).values().stream().reduce(lag, Math::min);
     }
 
     private void note(long from, long to, long beyondMicros) {

@@ -21,6 +21,8 @@ public final class RowKeys {
     static final byte[] DOUBT = {'d'};
     static final byte[] LEAP = {'l'};
     static final byte[] LAG = {'L'};
+    static final byte[] TIE = {'='};
+    static final byte[] HOLDS_DATED = {'D'};
     static final byte[] WITNESSED = {'W'};
     static final byte[] SLOWING = {'w'};
     static final byte[] HOLDS_INDEXED = {'H'};

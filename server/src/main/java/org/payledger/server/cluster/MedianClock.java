@@ -92,13 +92,14 @@ public final class MedianClock {
 
     /**
      * How far the truth may be beyond a date that {@link #microsFor} has just given. Of an even number of known clocks, the
-     * later half may be the right one.
+     * later half may be the right one. The result is negated if it rests on that half alone.
      */
     public long doubtedMicros(List<Integer> nodes, long dateMicros) {
         long[] times = known(nodes, ownMicros());
         long tied = times.length > 0 && times.length % 2 == 0 ? times[times.length / 2] - dateMicros : 0;
-        long beyond = Math.max(tied, jumpedBeyond(nodes, dateMicros));
-        return beyond > LEAST_DOUBTED_MICROS ? beyond : 0;
+        long jumped = jumpedBeyond(nodes, dateMicros);
+        if (tied > Math.max(0, jumped) + LEAST_DOUBTED_MICROS) return -tied;
+        return jumped > LEAST_DOUBTED_MICROS ? jumped : 0;
     }
 
     /**

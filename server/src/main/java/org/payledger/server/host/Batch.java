@@ -16,7 +16,7 @@ import org.payledger.ledger.shard.Stopwatch;
  * from format 2 its stopwatch, from format 3 its count of forced quorums, from format 4 its latest digest and that
  * one's time, from the rules of 0.5.0 the jump that the leader's clock leaves out, and then each frame after its id and length.
  *
- * @param doubtedMicros how far the clocks have jumped ahead of {@code clockMicros}, while that is in doubt
+ * @param doubtedMicros how far the clocks have jumped ahead of {@code clockMicros}, while that is in doubt. It is negated if only half of them are ahead
  * @param digestTime -1 if there is no digest
  */
 record Batch(RuleVersion rules, long clockMicros, long doubtedMicros, @Nullable Stopwatch stopwatch, int forcedQuorums,

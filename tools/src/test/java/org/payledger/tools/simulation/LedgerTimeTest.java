@@ -135,6 +135,29 @@ final class LedgerTimeTest {
                 .hasMessage("the clocks have jumped past the hold's expiry time");
     }
 
+    @Test
+    void oneClockThatIsAheadNeitherStopsACaptureNorExcusesALateOne() {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(Duration.ofHours(1));
+        cluster.ids().forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        openAccounts(cluster);
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        Order timely = captureOf(cluster, "timely", 15);
+        assertApplied(cluster, "capture", timely);
+        assertApplied(cluster, "back", new Order.Transfer("shop", "ann", 10, "USD", Metadata.NONE));
+        Order late = captureOf(cluster, "late", 15);
+
+        List.of(0, 1).forEach(id -> cluster.machine(id).kill());
+        cluster.machine(1).shiftClock(Duration.ofHours(-1));
+        cluster.scheduler.runFor(Duration.ofSeconds(30));
+        cluster.ids().forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
+                .hasMessage("the clocks have jumped past the hold's expiry time");
+    }
+
     /** The read waits through the outage, and so is there before the janitor's first entry. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

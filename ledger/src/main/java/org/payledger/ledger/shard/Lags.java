@@ -1,0 +1,42 @@
+package org.payledger.ledger.shard;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.payledger.ledger.protocol.Gap;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** From each of some times on, how far ledger time was behind clocks that it did not follow. */
+final class Lags {
+    private final Rows<Gap> rows;
+    private final byte[] prefix;
+    private final NavigableMap<Long, Long> lags = new TreeMap<>();
+
+    Lags(Store store, byte[] prefix) {
+        this.prefix = prefix;
+        rows = new Rows<>(store, Table.REGISTERS, Gap.class);
+        store.scan(Table.REGISTERS, prefix, (key, value) -> {
+            if (!RowKeys.startsWith(key, prefix)) return false;
+            Gap lag = rows.codec().decode(value);
+            lags.put(lag.from(), lag.length());
+            return true;
+        });
+    }
+
+    /** Keeps a lag, unless it is about the same as the last. */
+    void note(long time, long lag) {
+        if ((lag == 0 && lags.isEmpty()) || Math.abs(lag - at(time)) <= Leaps.TOLERANCE_MICROS) return;
+        rows.put(RowKeys.timed(prefix, time, 0), new Gap(time, time + lag));
+        lags.put(time, lag);
+    }
+
+    long at(long time) {
+        Map.Entry<Long, Long> last = lags.floorEntry(time);
+        return last == null ? 0 : last.getValue();
+    }
+
+    Map<Long, Long> after(long time) {
+        return lags.tailMap(time, false);
+    }
+}
