@@ -7,6 +7,7 @@ import com.stripe.model.Refund;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -215,6 +216,18 @@ class StripeBouncesTest extends StripeScript {
             sale.finish(second, true);
             rig.push();
         }
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void norDoesItInThinEvents() {
+        Sale sale = sale().pay();
+        var first = sale.refund(3_000);
+        rig.push();
+        sale.finish(first, false);
+        rig.thin("refund.failed", first.getId(), Instant.ofEpochSecond(rig.account.second));
+        sale.refund(3_000);
+        rig.thin("charge.refunded", sale.charge.getId(), Instant.ofEpochSecond(rig.account.second));
         expect("succeeded 7000");
     }
 

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +97,12 @@ final class StripeRig implements AutoCloseable {
 
     /** Sends a thin event about an object, which is dated in the past. */
     String thin(String type, String id) {
+        return thin(type, id, Instant.parse("2026-01-01T00:00:00Z"));
+    }
+
+    String thin(String type, String id, Instant created) {
         return send(TestNode.json("{'id':'" + account.id("evt") + "','object':'v2.core.event','type':'v1." + type
-                + "','livemode':true,'created':'2026-01-01T00:00:00.000Z','related_object':{'id':'" + id + "'}"
+                + "','livemode':true,'created':'" + created.plusMillis(1) + "','related_object':{'id':'" + id + "'}"
                 + (account.context == null ? "" : ",'context':'" + account.context + "'") + "}"));
     }
 
