@@ -10,6 +10,7 @@
 heals a lapse of Stripe's permission once it is over. A leader that does not yet list the account reads it too.
 
 **Test.** `StripeHealingTest.anAccountThatIsListedLaterIsReadFromWhereHealingBegan` and `aLapseIsHealedOnceItIsOver`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** One reading of up to 30 days for each account that joins.
 

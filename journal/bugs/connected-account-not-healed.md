@@ -13,6 +13,7 @@ in turn, as one more list. One whose list Stripe refuses, or for which there is 
 
 **Test.** `StripeHealingTest.theDroppedRefundOfAnAccountThatIsNotListedIsHealed`, the two after it, and
 `aListedAccountsDroppedEventsAreHealedBesideOneThatHasLeft`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** Up to 8,480 more reads a month while idle, for up to 96 accounts together, from their own allocation. The pauses grow
 with their number, up to a day. The API key must be allowed to read connected accounts' events. An account's first event on each node needs shard 0.

@@ -9,5 +9,6 @@
 **Fix.** Nothing is left that names the account, so each such loss is listed as a `healing_gap`. Adding the account to `connected_accounts` heals it. A restore lists nothing of the kind.
 
 **Test.** `StripeHealingTest.aForcedQuorumOfShard0SaysThatAccountsMayBeForgotten`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** A ledger that heals from Stripe gets that exception even if it has no connected accounts.

@@ -11,6 +11,7 @@ kept 11,000 that Stripe had refunded, with no exception.
 which ledger time (`Trail`), and goes back to its position of [two days before](healing-misses-handed-over-notice.md) that time. The runbook has the step for senders with no healing.
 
 **Test.** `HealerTest.aForcedQuorumTakesThePassesBackToWhereTheyWereBeforeTheLoss`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** For each list, a read of each shard every second, or of 100 shards a second in a large cluster, and up to three writes a minute. After a forced quorum the
 list is read again from the loss on, and new events wait for that.

@@ -11,4 +11,5 @@ A dispute's second dismissal stayed lost in the same way.
 
 **Test.** `StripeLossesTest.theLabelsEventBringsBackWhatHadWaitedForIt`, `aSecondDismissalIsDeliveredAgain` and `aChargeFailsAgainUnderTheKeyThatItHasLeft`.
 
-**Cost.** An event takes one write for each refund and dispute of its charge, up to 500. The file is written no more often.
+**Cost.** An event takes one write for each refund and dispute of its charge, up to 500. The file is written no more often. On a busy machine, 500 refunds of one charge that came at once to three nodes took 41 s in place of 30 s,
+in one run each, and no payment beside them took over 0.2 s.

@@ -10,6 +10,7 @@ the wrong shard, and so knew neither its payment nor its refunds.
 **Fix.** The count is copied to a shard before a node first saves a file there, so a file never outlives it. If a forced shard 0 has no count, the other shards are asked for theirs.
 
 **Test.** `ChargeFilesTest`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** Each process makes one more write on each shard. If shard 0 has been forced and has no count, the next event may need every shard. A ledger from 0.4.0 has
 copies only on the shards where this release has saved a file.

@@ -10,5 +10,6 @@ also listed overlapping spans of days, so a first reading gave from one to five.
 **Fix.** It is in the register of accounts. Only the thorough pass lists a refusal, and it lists each day by itself.
 
 **Test.** `StripeHealingTest.eachLapseOfAnAccountAndEachDayOfOneIsListedOnceWhicheverNodeReads`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** A write at each end of a lapse.

@@ -9,5 +9,6 @@
 **Fix.** It goes back two more days, which is as long as a notice can wait. The runbook says the same for senders with no healing.
 
 **Test.** `HealerTest.aForcedQuorumTakesThePassesBackToWhereTheyWereBeforeTheLoss`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** After a forced quorum, at least two days of the list are read again, and newer events that were dropped wait for that.

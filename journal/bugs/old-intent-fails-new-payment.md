@@ -9,5 +9,6 @@
 **Fix.** A canceled intent is as old as the intent itself, so the ledger lists it as too old for the key's payment.
 
 **Test.** `StripeBouncesTest.cancelingAnIntentFromAnEarlierUseOfAKeyFailsNoPayment`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** None. An old intent that is paid only then is still taken for the new payment's, since its charge is new.

@@ -12,5 +12,6 @@ Letting ledger time break the tie was considered and dropped. It follows the ear
 verdicts differ, and a right notification with one clock behind looks the same as a stale one with the other clock ahead.
 
 **Tests.** `WebhookVerifierTest.aClockThatNoMajorityBacksDecidesNothing` and `MedianClockTest.twoClocksAreTooFewToOutvoteOne`.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** While one node is down and another's clock is over five minutes off, notifications get 503 from both, where the one with the right clock used to take them.

@@ -9,6 +9,7 @@
 **Fix.** A release of a charge that has failed is reported as a failed refund if it has a label, or if the payment has a request that it may be.
 
 **Test.** `StripeBouncesTest.aRequestThatOnlyReleasedAnAuthorisationTakesNothingOfTheNextCharge`, and the test after it.
+With the fix taken out again, the server's tests of it fail.
 
 **Cost.** A read of the payment for such a release. It needs the rule of cluster version 5 that keeps a failed refund failed.
 
