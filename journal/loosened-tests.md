@@ -27,7 +27,6 @@ A seed that loses writes now sends every key again, runs the audit and restores 
 | `AdmissionTest`'s three bounds | Each follows its rule: a run that is 600 ms shorter, a horizon of 300 ms for 250, and a sixth of the time for an eighth. Another test has the longer stall |
 | `FrameCountTest` has one sweeper | A real cluster has one for each 128 leaders, and the test has 32 |
 | Revocations have their own connections in the fault test | HTTP answers in order, so a slow request delays those behind it on its connection whatever the ledger does |
-| The fault test repeats a turn that met a backlog, and times only the repeat | The old test fails on 0.4.0 too. The limit and the load are the same, and a backlog that does not drain fails the run |
 
 ## Planted bugs that had no verdict
 
@@ -57,6 +56,6 @@ A reviewer that wrote none of them, a model, read each change to an existing tes
 | Two expected failures passed once their orders carried a fresh map | One is back, with a stale map |
 | `KeysAfterLossTest` waits for an admin key, where it used to demand it at once | It now checks that no revoked key works meanwhile. The key gets 401 until the review ends |
 | No test shows that the recovery of the map waits for the keys to be marked for review | Nothing yet |
-| The fault test waits up to 90 s for its backlog before two timed faults, so they never meet one | They meet it again, and such a turn is [repeated and timed at the end](bugs/fault-test-counts-earlier-backlog.md) |
+| The fault test waits up to 90 s for its backlog before two timed faults, so they never meet one | The wait is gone, and the timing is that of 0.4.0. It [can fail](bugs/fault-test-counts-earlier-backlog.md) on a full machine |
 | No replay reached a restored ledger before its slots were in place, no dated fact reached a key in its first use, and a test of healing checked a balance for a state | All three are checked again |
 | `RestoreTest` demands `id_lost` where two expected failures demanded that the id lead to its replacement | It stays. This is a limit that was accepted, and no fix |

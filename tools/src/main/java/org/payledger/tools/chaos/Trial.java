@@ -110,48 +110,32 @@ final class Trial {
                 "gave up waiting: " + e.getMessage() + "; the last unknown was " + clients.lastUnknown());
     }
 
-    /**
-     * Inflicts the faults in random order, each once before any twice, until the time is up and each has had its turn. A turn
-     * that began with a backlog in the clients would time the earlier fault, so it is timed when it is repeated at the end.
-     */
+    /** Inflicts the faults in random order, each once before any twice, until the time is up and each has had its turn. */
     void inflict(Nemesis nemesis, List<Fault> faults, Duration duration)
             throws IOException, InterruptedException, TimeoutException {
         long deadline = recorder.now() + duration.toNanos();
         List<Fault> round = new ArrayList<>(faults);
-        List<Fault> untimed = new ArrayList<>();
         for (int turn = 0; turn < round.size() || recorder.now() < deadline; turn++) {
             if (turn % round.size() == 0) Collections.shuffle(round, nemesis.random());
             Fault fault = round.get(turn % round.size());
-            boolean timed = fault.mustNotStarvePayments() && !clients.hasBacklog();
-            if (fault.mustNotStarvePayments() && !timed) untimed.add(fault);
-            takeTurn(nemesis, fault, timed);
+            long start = recorder.now();
+            say(fault.toString());
+            Nemesis.Done done = nemesis.inflict(fault);
+            var window = new Window(start, recorder.now());
+            if (fault.mustNotStarvePayments()) mustServe.add(window);
+            String name = fault + (done.victim() < 0 ? "" : " " + done.victim())
+                    + (done.detail().isEmpty() ? "" : ": " + done.detail());
+            try {
+                Thread.sleep(500);
+                List<Integer> stopped = nemesis.reviveStopped();
+                findings.expect(RECOVERY, stopped.isEmpty(), () -> "nodes " + stopped + " exited during " + name);
+                // Another fault on top could take a second replica's data, which no promise covers.
+                health.await(PATIENCE);
+            } finally {
+                episodes.add(new Episode(name, done.victim(), window, recorder.now()));
+            }
+            Thread.sleep(fault == Fault.RETRY_STORM ? 30_000 : nemesis.random().nextInt(1500));
         }
-        for (Fault fault : untimed) {
-            say("waiting for the backlog, to time " + fault);
-            clients.awaitCatchingUp(PATIENCE);
-            takeTurn(nemesis, fault, true);
-        }
-    }
-
-    private void takeTurn(Nemesis nemesis, Fault fault, boolean timed)
-            throws IOException, InterruptedException, TimeoutException {
-        long start = recorder.now();
-        say(fault.toString());
-        Nemesis.Done done = nemesis.inflict(fault);
-        var window = new Window(start, recorder.now());
-        if (timed) mustServe.add(window);
-        String name = fault + (done.victim() < 0 ? "" : " " + done.victim())
-                + (done.detail().isEmpty() ? "" : ": " + done.detail());
-        try {
-            Thread.sleep(500);
-            List<Integer> stopped = nemesis.reviveStopped();
-            findings.expect(RECOVERY, stopped.isEmpty(), () -> "nodes " + stopped + " exited during " + name);
-            // Another fault on top could take a second replica's data, which no promise covers.
-            health.await(PATIENCE);
-        } finally {
-            episodes.add(new Episode(name, done.victim(), window, recorder.now()));
-        }
-        Thread.sleep(fault == Fault.RETRY_STORM ? 30_000 : nemesis.random().nextInt(1500));
     }
 
     private boolean report(History history, Timeline timeline, Path directory) throws IOException {

@@ -126,23 +126,6 @@ public final class Clients implements AutoCloseable {
         callers.forEach(caller -> caller.keepWritesFrom(nodes));
     }
 
-    /** Waits, while the traffic goes on, until the cluster has taken what piled up in the clients. */
-    public void awaitCatchingUp(Duration patience) throws InterruptedException, TimeoutException {
-        long deadline = recorder.now() + patience.toNanos();
-        while (hasBacklog()) {
-            if (recorder.now() > deadline) throw new TimeoutException("the cluster has not caught up with its load");
-            Thread.sleep(50);
-        }
-    }
-
-    /** Whether requests wait in the clients for their turn to be sent. */
-    public boolean hasBacklog() throws InterruptedException {
-        for (HttpCaller caller : callers) {
-            if (caller.hasBacklog()) return true;
-        }
-        return false;
-    }
-
     /** Stops new traffic, and waits until every request that was ever sent has a final answer. */
     public void settle(Duration patience) throws InterruptedException, TimeoutException {
         running = false;

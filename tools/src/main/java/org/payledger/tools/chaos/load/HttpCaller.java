@@ -75,11 +75,6 @@ final class HttpCaller implements Caller {
         return unfinished.get();
     }
 
-    /** Whether requests wait here for their turn to be sent. Any thread but the loop may ask. */
-    boolean hasBacklog() throws InterruptedException {
-        return loop().submit(() -> !waiting.isEmpty()).sync().getNow();
-    }
-
     /** Any thread may call it, and the result completes away from the loop, so that reading a long page holds up nobody. */
     CompletableFuture<Reply> call(Operation operation) {
         var reply = new CompletableFuture<Reply>();
