@@ -18,6 +18,9 @@ cut off. So to those two the outage is a full stop. When the third returns, the 
 that much of the leap as seen (`Witnessed`), and the sweep ends the holds that lived through it so much sooner. The leap itself stays, since the index of holds is ordered by it. The word is a lower bound, so repeating it adds nothing. It is taken only for a leap of up to a minute,
 as a leader's stopwatch is, and not on a shard whose time has ever run slow, where it could be counted twice.
 
+At first a replica counted from when it had applied the entry, so one that was already behind said nothing. The tester of the fix, a model, saw that. It now counts from when the entry was written, as far as it knows
+(`LedgerTimeTest.soDoesOneWhoseWitnessWasBehindBeforeTheOutage`).
+
 **What is left.** A hold whose `expires` comes before the third returns keeps its funds for up to the outage longer. It can be voided and cannot be captured, and a debit that needs its funds [gets 503](expired-hold-refuses-debit.md).
 Take two runs. In one, the two replicas are stopped for 4 s. In the other they are stopped for 1 s, and start with clocks that are 3 s ahead. They have the same files and readings in both, so they act alike. Ending the hold on time in the first
 ends it early in the second, and a capture could not get those funds back. Waiting for the third would stop a shard whenever two restart beside a dead node.

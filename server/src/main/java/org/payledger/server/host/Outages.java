@@ -19,8 +19,12 @@ public final class Outages {
     private long atMicros;
     private @Nullable Mark untold;
 
-    /** Notes an entry that has been applied, and the shard's time after it. */
-    synchronized void applied(@Nullable Stopwatch next, long clock, long nowMicros) {
+    /**
+     * Notes an entry that has been applied, and the shard's time after it.
+     *
+     * @param ageMicros how long ago it is known to have been written
+     */
+    synchronized void applied(@Nullable Stopwatch next, long clock, long nowMicros, long ageMicros) {
         if (untold == null && reading != null && next != null) {
             long logged = reading.run() == next.run() ? next.micros() - reading.micros() : 0;
             if (Math.min(nowMicros - atMicros, clock - ledgerMicros) - logged > TOLERANCE_MICROS)
@@ -28,7 +32,7 @@ public final class Outages {
         }
         reading = next;
         ledgerMicros = clock;
-        atMicros = nowMicros;
+        atMicros = nowMicros - ageMicros;
     }
 
     /** The last entry before such time, until the shard has been {@link #told}. */

@@ -433,7 +433,8 @@ public final class ShardHost {
                 shard.end();
                 crossCheck.add(shard.clock(), shard.digest());
                 soundTime.applied(index, batch, shard);
-                outages.applied(batch.stopwatch(), shard.clock(), loop.nanoTime() / 1000);
+                long now = loop.nanoTime() / 1000;
+                outages.applied(batch.stopwatch(), shard.clock(), now, timekeeper.ageOfLast(now));
                 lagMicros = shard.lagMicros();
                 merges.look(state.get().store(), loop.nanoTime());
                 long replyHash = opinions.applied(shard);

@@ -63,6 +63,11 @@ final class Timekeeper {
                 && last.stopwatchAt(nowMicros) - applied.micros() <= RECENT_MICROS;
     }
 
+    /** How much time this replica has seen pass since the last entry was written. */
+    synchronized long ageOfLast(long nowMicros) {
+        return last == null ? 0 : last.ageAt(nowMicros);
+    }
+
     /** What this replica can tell the others. It never passes on what they told it. */
     synchronized @Nullable Sighting sighting(long nowMicros) {
         return last == null ? null : new Sighting(shard, last.reading, last.dateMicros, last.ageAt(nowMicros));

@@ -90,6 +90,19 @@ final class LedgerTimeTest {
         assertHoldEndsAt(cluster, expiry);
     }
 
+    /** It applies the entries from before the outage only afterwards. */
+    @Test
+    void soDoesOneWhoseWitnessWasBehindBeforeTheOutage() {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        List.of(0, 1).forEach(id -> simulation.network().cut(id, 2));
+        cluster.scheduler.runFor(Duration.ofSeconds(3));
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        simulation.network().heal();
+        assertHoldEndsAt(cluster, expiry);
+    }
+
     /** The third replica saw less pass than the leap, so the hold has all of its time. */
     @Test
     void thatReplicaVouchesForNoMoreThanItSaw() {
