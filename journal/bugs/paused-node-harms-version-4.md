@@ -18,4 +18,7 @@ a node of 0.4.0, and finalized and mended once that had been upgraded.
 
 **Cost.** Such an order ends the way back to 0.4.0, and in the middle of a rolling upgrade it needs the remaining nodes upgraded first. A removed node whose machine is silent counts too. Each mending asks every shard once more.
 
+**What failed.** At first only a node whose ports did not answer counted as silent. A tester, a model, drained a paused process, whose ports still take connections. It counted as gone, the order did not finalize, and its keys paid
+twice. Now every node that is gone counts, unless it refuses on both ports or answers the survivor (`ForcedQuorumOrdersTest.aRemovedNodeThatIsPausedIsGoneAndSilent`).
+
 **What was turned down.** Waiting for the operator's `finalize` would keep the shard down until its lost nodes had been replaced. Having a node notice its own pause does not cover 0.4.0, or a pause between the look and the send.

@@ -35,10 +35,6 @@ public record ForceOrder(List<Integer> gone, boolean unused,
         this(gone, unused, watchedMillis, map, null);
     }
 
-    public boolean namesSilentNodes() {
-        return silent != null && !silent.isEmpty();
-    }
-
     public boolean isWatched() {
         return watchedMillis != null && watchedMillis >= WATCH.toMillis();
     }

@@ -62,6 +62,11 @@ final class ForcedQuorum {
             return lastKept != null && !lastKept.isCompletedExceptionally();
         }
 
+        boolean namesSilentNode() {
+            List<Integer> silent = order.silent();
+            return silent != null && silent.stream().anyMatch(this::isGone);
+        }
+
         boolean isGone(int node) {
             return order.gone().contains(node) && !running.contains(node);
         }
@@ -253,7 +258,7 @@ final class ForcedQuorum {
     private boolean mustFinalize(Notice open, Run<?> run) {
         Position last = run.raft.log().last();
         return site.roster().isUnfinalized()
-                && (open.order.namesSilentNodes() || (last.hash() == 0 && !last.isFounding()));
+                && (open.namesSilentNode() || (last.hash() == 0 && !last.isFounding()));
     }
 
     private void hear(Notice open, Run<?> run, int node, Verdict verdict, boolean binding) {

@@ -1,5 +1,7 @@
 package org.payledger.server.cluster;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,13 +24,31 @@ record Heirs(ClusterContext node) implements Tails {
 
     @Override
     public CompletableFuture<Integer> countKept(Tail tail) {
+        return Chore.DONE.thenComposeAsync(_ -> knowsEveryFounding(), node.loop())
+                .thenCompose(knows -> countKept(tail, knows));
+    }
+
+    /** A node that is leaving is not told when a shard is founded. Every node that stays is, before any slot moves there. */
+    private CompletableFuture<Boolean> knowsEveryFounding() {
+        ClusterMap map = node.map();
+        if (!RollCall.mayPassBy(map, node.self())
+                || IntStream.range(0, map.placements().size()).allMatch(map::isFounded))
+            return completedFuture(true);
+        var knows = new CompletableFuture<Boolean>();
+        CompletableFuture.allOf(map.members().stream().map(Member::id).filter(other -> !RollCall.mayPassBy(map, other))
+                .map(other -> node.gossip().catchUpWith(other).thenRun(() -> {
+                    if (!RollCall.mayPassBy(node.map(), other)) knows.complete(true);
+                })).toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> knows.complete(false));
+        return knows;
+    }
+
+    private CompletableFuture<Integer> countKept(Tail tail, boolean knowsEveryFounding) {
         ClusterMap map = node.map();
         int shard = tail.shard();
         SlotMap next = map.slotsAfterMove();
         SlotMap grown = SlotMove.afterAll(next, map.placements().size());
-        // A node that is leaving is not told when a shard is founded.
         List<Integer> later = IntStream.range(shard + 1, map.placements().size())
-                .filter(other -> map.isFounded(other) || RollCall.mayPassBy(map, node.self())).boxed().toList();
+                .filter(other -> map.isFounded(other) || !knowsEveryFounding).boxed().toList();
         return node.register().gateway.call(ledger -> TailCheck.countKept(ledger, tail, slot -> {
             int last = grown.shardOf(slot);
             if (last < shard) return Stream.concat(Stream.of(last), later.stream()).toList();

@@ -111,16 +111,22 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
     }
 
     private void lookForSilent(List<Integer> gone, Consumer<String> say) throws InterruptedException {
-        silent = silent(gone.stream().map(map::member).toList());
+        silent = silent(gone.stream().map(map::member).filter(member -> !hasLostItsAddress(member)).toList());
         if (!silent.isEmpty()) {
             say.accept("The nodes " + silent + " may only be paused, and cluster version 4 has no defence against that."
-                    + " So this order also finalizes the upgrade, and every node that runs must have this release.");
+                    + " Unless they answer, this order also finalizes the upgrade, and every node that runs must have this release.");
         }
     }
 
-    /** Those whose machines say nothing. A node that has been removed may be one. */
+    /** Whatever answers there is another node. */
+    private boolean hasLostItsAddress(Member member) {
+        return member.listensAt(map.member(node).peer()) || (member.state() == Member.State.REMOVED
+                && map.present().stream().anyMatch(other -> other.listensAt(member.peer())));
+    }
+
+    /** Those that are not seen to have stopped. A node that has been removed counts as gone even while its ports are open. */
     static List<Integer> silent(List<Member> nodes) throws InterruptedException {
-        return Liveness.of(nodes).entrySet().stream().filter(seen -> seen.getValue() == Liveness.UNKNOWN)
+        return Liveness.of(nodes).entrySet().stream().filter(seen -> seen.getValue() != Liveness.STOPPED)
                 .map(Map.Entry::getKey).toList();
     }
 

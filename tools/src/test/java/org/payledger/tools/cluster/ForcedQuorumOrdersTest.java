@@ -64,6 +64,16 @@ class ForcedQuorumOrdersTest {
         assertNeedsTheOperatorsWord(listening.getLocalPort(), listening.getLocalPort());
     }
 
+    /** The ports of a paused process still take connections. */
+    @Test
+    void aRemovedNodeThatIsPausedIsGoneAndSilent() throws InterruptedException {
+        Member paused = node(refusing.getLocalPort(), listening.getLocalPort()).with(Member.State.REMOVED);
+        assertThat(ForcedQuorumOrders.gone(List.of(paused), List.of(), List.of())).isEqualTo(NODE);
+        assertThat(ForcedQuorumOrders.silent(List.of(paused))).isEqualTo(NODE);
+        assertThat(ForcedQuorumOrders.silent(List.of(node(refusing.getLocalPort(), refusing.getLocalPort()))))
+                .isEmpty();
+    }
+
     private static void assertNeedsTheOperatorsWord(int httpPort, int peerPort) throws InterruptedException {
         assertThatThrownBy(() -> gone(httpPort, peerPort, List.of())).hasMessageContaining("name them with --gone");
         assertThat(gone(httpPort, peerPort, NODE)).isEqualTo(NODE);

@@ -21,6 +21,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.auth.KeyReview;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.cluster.SlotMove;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
@@ -238,6 +239,33 @@ final class ForcedMapTest {
     @ExpectedToFail(value = "neither the node nor the order knows of the growth", withExceptions = AssertionError.class)
     void norIfTheOrdersMapIsOutOfDateToo() {
         forceADrainedNode(false, script -> script.force(2, 0));
+    }
+
+    /** The new shard cannot be founded without shard 0, so the word of a node that was staying must do. */
+    @Test
+    void aLeavingSurvivorsLastEntriesWaitForNoShardThatWasNeverFounded() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            openAccounts(script);
+            script.add(0, 3, null);
+            script.awaitWell();
+            int survivor = cluster.leadersOf(0).getFirst();
+            int[] lost = cluster.map().holdersOf(0).stream().filter(id -> id != survivor).mapToInt(id -> id).toArray();
+            SlotMap grown = SlotMove.afterAll(cluster.map().slots(), 2);
+            var late = new OpenAccount(Script.accountIn("late", slot -> grown.shardOf(slot) == 1), "customer", "USD", 5,
+                    0);
+            script.kill(3);
+            IntStream.of(lost).forEach(id -> cluster.simulation.network().cut(survivor, id));
+            script.callers.once(survivor, late);
+            script.runFor(4);
+            script.kill(survivor);
+            cluster.simulation.network().heal();
+            script.change(lost[0], map -> map.withShards(2).draining(survivor));
+            script.kill(lost);
+            script.start(survivor, 3);
+            script.forceWithMap(survivor, 0);
+            assertThat(script.callers.await(late).replayed()).isTrue();
+        }
     }
 
     private static void forceADrainedNode(boolean commandInterrupted, Consumer<Script> order) {

@@ -63,9 +63,12 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
      * three the same.
      */
     private static boolean isTakenByARival(Exchange first, Map<Operation, Reply> answers) {
-        return answers.entrySet().stream().anyMatch(rival -> !rival.getKey().equals(first.operation())
-                && rival.getValue().succeeded() && idOf(rival.getValue()).equals(idOf(first.reply()))
-                && !Arrays.equals(rival.getValue().body(), first.reply().body()));
+        Reply again = answers.get(first.operation());
+        String key = ((Operation.Keyed) first.operation()).key();
+        return again != null && again.status() == 422 && again.code().equals("idempotency_key_reused")
+                && answers.entrySet().stream().anyMatch(rival -> ((Operation.Keyed) rival.getKey()).key().equals(key)
+                        && rival.getValue().succeeded() && idOf(rival.getValue()).equals(idOf(first.reply()))
+                        && !Arrays.equals(rival.getValue().body(), first.reply().body()));
     }
 
     static String idOf(Reply success) {
