@@ -27,7 +27,7 @@ public final class RestoredShard {
     private RestoredShard() {}
 
     /**
-     * Rewrites a checkpoint's directory. It works beside it.
+     * Rewrites a checkpoint's directory, which is empty for a shard that held nothing. It works beside it.
      *
      * @param timeMicros the backup's
      * @param random names the files that it writes
@@ -36,7 +36,7 @@ public final class RestoredShard {
             throws IOException {
         Path work = checkpoint.resolveSibling(checkpoint.getFileName() + ".work");
         try (DurableStore store = Storage.create(MEMORY_BYTES, random).open(work)) {
-            store.restore(checkpoint);
+            if (!Disk.list(checkpoint).isEmpty()) store.restore(checkpoint);
             // This throws if the backup is of a later cluster version.
             Header.advanceClock(store, rules, timeMicros);
             LostClaims.restartCount(store);

@@ -54,7 +54,7 @@ final class BackupRun {
     Backup take() throws IOException, InterruptedException {
         for (int attempt = 1;; attempt++) {
             try {
-                return attempt();
+                return attempt(attempt > ATTEMPTS / 2);
             } catch (NodeFailure e) {
                 if (attempt == ATTEMPTS)
                     throw new CommandFailure(String.valueOf(e.getMessage()), CommandFailure.UNKNOWN);
@@ -63,16 +63,18 @@ final class BackupRun {
         }
     }
 
-    private Backup attempt() throws IOException, NodeFailure, InterruptedException {
+    /** @param onlyWithSlots whether to leave out the added shards that have never been handed a slot, since they may be lost */
+    private Backup attempt(boolean onlyWithSlots) throws IOException, NodeFailure, InterruptedException {
         ClusterMap map = map();
         if (previous != null && previous.rules().ledgerId() != map.rules().ledgerId()) {
             throw new CommandFailure(copier.vault().root() + " holds the backups of another ledger");
         }
         // A shard that has yet to be founded holds nothing, and may wait long for a node that is down.
-        int shards = map.slotsAmongFounded().shards();
-        List<String> nodes = IntStream.range(0, shards).mapToObj(shard -> sourceOf(map, shard)).toList();
+        int founded = map.slotsAmongFounded().shards();
         Snapshot now = ledger.snapshot();
-        if (now.partitions() > shards) throw shardsAreBeingAdded();
+        if (now.partitions() > founded) throw shardsAreBeingAdded();
+        int shards = onlyWithSlots ? Math.max(now.partitions(), map.slots().shards()) : founded;
+        List<String> nodes = IntStream.range(0, shards).mapToObj(shard -> sourceOf(map, shard)).toList();
         long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now.asOf().plus(lead));
         if (previous != null && previous.timeMicros() > timeMicros) {
             // Restoring would take that one for the newest, and pruning would delete this one.
@@ -88,8 +90,10 @@ final class BackupRun {
             });
             List<Backup.Part> parts = everyShard(shards,
                     shard -> copier.copy(nodes.get(shard), shard, timeMicros, PATIENCE.plus(lead)));
-            if (map().slotsAfterMove().shards() > shards) throw shardsAreBeingAdded();
-            SlotMap slots = new SlotMap(map.slots().version(), shards, map.slots().ranges());
+            if (map().slotsAfterMove().shards() > founded) throw shardsAreBeingAdded();
+            // A shard records where its slots go before they arrive, and a snapshot counts every shard that is so named.
+            if (shards < founded && ledger.snapshot().partitions() > shards) throw shardsAreBeingAdded();
+            SlotMap slots = new SlotMap(map.slots().version(), founded, map.slots().ranges());
             return new Backup(timeMicros, map.rules(), map.genesis(), slots, parts);
         } finally {
             for (Map.Entry<Integer, String> cut : cuts.entrySet()) {

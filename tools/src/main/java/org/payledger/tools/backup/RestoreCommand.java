@@ -59,7 +59,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Progress progress = new Progress(spec.commandLine().getErr(), "bytes")) {
             map = directory.found(empty, sites, nodes.security(), JvmOptions.forSites(sites),
                     (shard, into) -> {
-                        copy(vault, backup.shards().get(shard), into, progress);
+                        if (shard < backup.shards().size()) copy(vault, backup.shards().get(shard), into, progress);
                         RestoredShard.prepare(shard, into, backup.rules(), backup.timeMicros(), new SecureRandom());
                     });
         }

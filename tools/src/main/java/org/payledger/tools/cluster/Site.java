@@ -16,7 +16,7 @@ public record Site(Address http, Address peer, String zone) {
     private static final int DEFAULT_PORT = 7400;
 
     /** Reads {@link #SYNTAX}. */
-    static Site parse(String text) {
+    public static Site parse(String text) {
         int at = text.indexOf('@');
         String address = (at < 0 ? text : text.substring(0, at)).strip();
         try {

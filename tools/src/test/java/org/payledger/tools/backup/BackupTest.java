@@ -33,9 +33,15 @@ import org.payledger.client.model.NewPayment;
 import org.payledger.client.model.NewTransfer;
 import org.payledger.client.model.Notification;
 import org.payledger.client.model.Payment;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.ClusterMap;
+import org.payledger.server.cluster.Placement;
 import org.payledger.storage.files.Disk;
 import org.payledger.tools.cli.MapAnswers;
+import org.payledger.tools.cluster.ClusterDirectory;
 import org.payledger.tools.cluster.LocalCluster;
+import org.payledger.tools.cluster.Site;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -178,6 +184,36 @@ class BackupTest {
         try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
             LedgerClient ledger = restored.client().build();
             assertThat(balances(ledger, ledger.snapshot().asOf())).containsEntry("ann", BigInteger.valueOf(700));
+        }
+    }
+
+    @Test
+    void norDoesOneThatIsLostAsItsFirstSlotsAreAboutToLeave() throws Exception {
+        int port = LocalCluster.freePorts(4);
+        var unplaced = new Placement(List.of(), null, List.of());
+        new ClusterDirectory(root.resolve("old")).found(
+                new ClusterMap(ClusterMap.FORMAT, "grown", 1, 1, LedgerRules.defaults(1), SlotMap.even(1),
+                        SlotMap.even(1), null, List.of(), List.of(unplaced, unplaced)),
+                List.of(Site.parse("127.0.0.1:" + port), Site.parse("127.0.0.1:" + (port + 2))),
+                new ClusterDirectory.Security(false, null), "-Xmx256m\n", null);
+        List<String> accounts = IntStream.range(0, 20).mapToObj(number -> "customer-" + number).toList();
+        try (var old = new TestCluster(new LocalCluster(root.resolve("old")))) {
+            // Node 1 holds shard 1, and never answers.
+            old.nodes().start(0);
+            LedgerClient ledger = old.client().build();
+            accounts.forEach(id -> ledger.createAccount(NewAccount.customer(id, "USD", 700)).join().orThrow());
+            ledger.delete("/v1/cluster/nodes/1");
+            while (MapAnswers.parse(ledger.get("/v1/cluster")).moving() == null)
+                Thread.sleep(50);
+            backUp(old);
+        }
+        assertThat(restore(vault().root()).status()).isZero();
+        try (TestCluster restored = TestCluster.start(root.resolve("new"))) {
+            restored.run("cluster", "wait");
+            LedgerClient ledger = restored.client().build();
+            assertThat(ledger.snapshot().partitions()).isEqualTo(2);
+            Map<String, BigInteger> balances = balances(ledger, ledger.snapshot().asOf());
+            assertThat(accounts).map(balances::get).containsOnly(BigInteger.valueOf(700));
         }
     }
 
