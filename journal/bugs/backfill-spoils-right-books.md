@@ -2,12 +2,15 @@
 
 **Found by** a tester of the fixes, a model.
 
-**How it showed.** Under 0.4.0 a recorded refund failed, was tried again and was paid out. The debit bounced and a card paid, and the merchant rightly had 7,000. After `finalize` it had 10,000, with no exception.
+**How it showed.** Under 0.4.0 a recorded refund of 3,000 was paid out of a debit. The debit bounced and a card paid, and the merchant rightly had 7,000. After `finalize` it had 10,000, with no exception.
+Of 404 such stories that were right, the walk spoiled 200.
 
-**Cause.** The walk left the paid try alone, but repeated the failed one, which ended the same request. Only an event of that charge would have listed what was paid out.
+**Cause.** The walk applied each failed refund's notice again, to end requests that version 4 had revived. But 0.4.0 itself reported as failed a refund that a failed charge had paid out.
 
-**Fix.** The walk repeats no refund's notice of a payment that has a refund which outlived its charge.
+**Fix.** The walk moves no money. It lists each request that may have ended with its charge (`OldRequests`), and that charge's next event decides.
 
-**Test.** Two stories of `BackfillTest.refundsEndWithWhatTheProcessorKept`.
+**Test.** `BackfillTest.aRequestThatMayHaveEndedWithItsChargeIsListedUntilAnEventDecides`.
 
-**Cost.** Such a payment keeps what 0.4.0 made of it until its events are sent again.
+**Cost.** Some right books get an exception that says so much, and wrong ones need an operator.
+
+**What did not work.** Leaving alone the payments with a refund that had outlived its charge helped only those with a label, since the ledger had been told that the others had failed.

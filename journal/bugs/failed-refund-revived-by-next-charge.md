@@ -18,5 +18,5 @@ every charge there is one in the ledger's own format, and that would confirm the
 **Cost.** A new rule. The payment lists such a refund as failed, and a later request of its amount needs an id, as after any
 failed refund that no request has.
 
-**After an upgrade.** Version 4 kept no note of the charge under which a refund had failed, so its wrong balances outlived `finalize`. The walk over the shard's past (`Backfill`) now applies each failed
-or labelled refund's notice again, which gives that money back (`BackfillTest.refundsEndWithWhatTheProcessorKept`). Before `finalize` no fix is possible, since a replica of 0.4.0 must make the same rows of each entry.
+**After an upgrade.** The wrong balances of version 4 outlive `finalize`. Such a request is then listed (`OldRequests`), and the failed charge's next event ends it.
+[Putting it right unasked failed](backfill-spoils-right-books.md). Before `finalize` no fix is possible, since a replica of 0.4.0 must make the same rows of each entry.

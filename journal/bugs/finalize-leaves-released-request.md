@@ -6,9 +6,9 @@
 
 **Cause.** The walk over the shard's past left alone every refund that had succeeded on a charge that failed, since it might have been paid out. Of a release with no label, the ledger had never been told.
 
-**Fix.** For a payment from before version 5, such a request is listed for as long as it counts without a notice of the payment's charge (`OldReleases`). Sending the release's events again ends it.
+**Fix.** For a payment from before version 5, such a request is listed for as long as it counts without a notice of the payment's charge (`OldRequests`). Sending the release's events again ends it.
 
-**Test.** `BackfillTest.aRequestThatReleasedAnAuthorisationTakesNothingOrIsListed`.
+**Test.** `BackfillTest.aRequestThatMayHaveEndedWithItsChargeIsListedUntilAnEventDecides`.
 
 **Cost.** A right refund of such a payment's next charge is listed until its notice comes. Listing at `finalize`, and not when another charge collects, would have listed every authorisation that was ever voided so.
 

@@ -157,7 +157,7 @@ final class PaymentDraft {
     }
 
     /** Whether a request that was carried out under an attempt has ended with it, so that it takes nothing of the next. */
-    private static boolean cancels(Attempt attempt) {
+    static boolean cancels(Attempt attempt) {
         return Binding.hasEnded(attempt) && attempt.charge().trusted();
     }
 

@@ -74,7 +74,7 @@ final class PaymentViews {
         boolean renamed = counted.reported && refund.asked() == 0 && !alias.isEmpty() && ids.add(alias);
         if (!counted.reported && refund.tries().cancelled()) {
             // What a failed charge has paid out counts for nothing, but a caller must not take it for undone.
-            boolean failed = (refund.failed() || !refund.tries().failures().isEmpty())
+            boolean failed = (refund.failed() || refund.noticed() == 0)
                     && !paidOut.contains(refund.id());
             return new Line(new Fact(failed ? Fact.Type.REFUND_FAILED : Fact.Type.REFUND_SUCCEEDED, refund.id(),
                     counted.effect.amount()), "", false, 0, Line.Ended.WITH_ITS_CHARGE);

@@ -54,7 +54,7 @@ final class Payments {
     private final OverduePayments overdue;
     private final OldPayments old;
     private final PaymentRows rows;
-    private final OldReleases oldReleases;
+    private final OldRequests oldRequests;
 
     Payments(Store store, Header header, Journal journal, Postings postings, Anomalies anomalies,
             OverduePayments overdue, OldPayments old) {
@@ -65,7 +65,7 @@ final class Payments {
         this.overdue = overdue;
         this.old = old;
         rows = new PaymentRows(store);
-        oldReleases = new OldReleases(store, rows, anomalies);
+        oldRequests = new OldRequests(store, rows, anomalies);
     }
 
     Reply notify(SuccessNotice notice) {
@@ -194,25 +194,15 @@ final class Payments {
         return parts > query.mostParts() ? new Reply.Large(parts) : viewed(new Reply.Found(payment));
     }
 
-    /** Whether a notice that version 4 applied is worth applying again. */
+    /** Whether a notice that version 4 applied is worth applying again, to watch or list its payment. None moves money. */
     boolean meansMoreAtVersion5(long position, Notice notice) {
         if (!(journal.sequel(position) instanceof Sequel.Totalled(PaymentState state, _))) return false;
         return switch (notice) {
             case Notice.Processing _ ->
                 new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
-            case Notice.Captured _ -> OldReleases.mayBeIn(state);
-            case Notice.Refund(_, Fact fact, String request, _) ->
-                (fact.type() == Fact.Type.REFUND_FAILED || !request.isEmpty()) && !hasPaidOut(position, state);
+            case Notice.Captured _ -> OldRequests.mayBeIn(state);
             default -> false;
         };
-    }
-
-    /** Whether a refund has outlived its charge. A request may be standing in for it, and only that charge's events would list it. */
-    private boolean hasPaidOut(long position, PaymentState state) {
-        List<PaymentState.Attempt> attempts = state.attempts();
-        return attempts.stream().anyMatch(Binding::hasEnded) && rows.parts(position).stream()
-                .anyMatch(part -> part instanceof PaymentPart.Refund refund && refund.noticed() > 0 && !refund.failed()
-                        && refund.attempt() != Binding.NO_CHARGE && Binding.hasEnded(attempts.get(refund.attempt())));
     }
 
     /** Whether a notice says no more than that its payment succeeded. */
@@ -264,7 +254,7 @@ final class Payments {
             draft.mattersAfter.addAll(after.matters());
         }
         overdue.follow(payment.recorded, before, after);
-        oldReleases.follow(payment.recorded, next, after);
+        oldRequests.follow(payment.recorded, next, after);
         anomalies.restate(payment.recorded, draft.mattersBefore, draft.mattersAfter);
         return recorded == null ? Reply.OK : new Reply.Posted(recorded, false);
     }

@@ -95,40 +95,34 @@ final class BackfillTest extends LedgerScript {
                 .containsOnly(Delivery.UNKNOWN_PAYMENT);
     }
 
-    /** The first story is under version 4, and the second after the upgrade. */
+    /**
+     * The first story is under version 4, and the second after the upgrade. Release 0.4.0 also reported as failed a refund
+     * that a failed charge had paid out, and said nothing of most releases, so only that charge's next event can decide.
+     */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            ask amount=300; unrefund charge=c amount=300; fail charge=c; succeed charge=d | succeed charge=d | 1000
-            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c | succeed charge=d | 1000
-            ask id=x amount=300; unrefund charge=c amount=300 | fail charge=c; succeed charge=d | 1000
-            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c; refund charge=d id=y amount=300 for=a \
-            | succeed charge=d | 700
-            ask id=a amount=300; unrefund charge=c amount=300 for=a; refund charge=c id=y amount=300 for=a; fail charge=c \
-            | succeed charge=d | 700
-            ask id=a amount=300; refund charge=c amount=300 for=a; fail charge=c; refund charge=d id=y amount=300 for=a \
-            | succeed charge=d | 400
-            ask id=a amount=300; refund charge=c captured=1000 amount=300 for=a; fail charge=c | succeed charge=d | 700
-            """)
-    void refundsEndWithWhatTheProcessorKept(String before, String after, long merchant) {
-        OneShard ledger = across(before, after);
-        assertThat(ledger.balance("shop")).isEqualTo(merchant);
-        assertThat(ledger.open()).isEmpty();
-    }
-
-    /** Release 0.4.0 told the ledger of a release only if it had a label. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
+            ask amount=300; unrefund charge=c amount=300; fail charge=c; succeed charge=d | | 700 | 1
+            ask amount=300; unrefund charge=c amount=300; fail charge=c; succeed charge=d | fail charge=c | 1000 | 0
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c | | 0 | 0
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c | succeed charge=d | 700 | 1
+            ask id=x amount=300; refund charge=c amount=300; fail charge=c; succeed charge=d | | 700 | 1
+            ask id=x amount=300; unrefund charge=c amount=300 | fail charge=c; succeed charge=d | 1000 | 0
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c; succeed charge=d; \
+            refund charge=d id=y amount=300 for=a \
+            | | 400 | 1
+            ask id=a amount=300; unrefund charge=c amount=300 for=a; fail charge=c; succeed charge=d; \
+            refund charge=d id=y amount=300 for=a \
+            | fail charge=c | 700 | 0
             ask id=a amount=1000; refund charge=c amount=1000 for=a; fail charge=c | succeed charge=d | 0 | 1
-            ask id=a amount=1000; refund charge=c amount=1000 for=a; fail charge=c; succeed charge=d | fail charge=c | 1000 | 0
-            ask amount=1000; fail charge=c | | 0 | 0
             ask amount=1000; fail charge=c | succeed charge=d | 0 | 1
             ask id=x amount=1000; fail charge=c; succeed charge=d | | 0 | 1
             ask id=x amount=1000; fail charge=c; succeed charge=d | unrefund charge=c amount=1000 | 1000 | 0
-            fail charge=c; succeed charge=d; ask id=a amount=1000 | refund charge=d amount=1000 for=a | 0 | 0
             ask amount=1000; fail charge=c; succeed charge=d | process charge=c | 0 | 0
+            ask amount=300; fail charge=c; succeed charge=d | | 700 | 0
+            fail charge=c; succeed charge=d; ask id=a amount=1000 | refund charge=d amount=1000 for=a | 0 | 0
             fail charge=c; succeed charge=d; ask amount=1000 | refund charge=d amount=1000 | 0 | 0
             """)
-    void aRequestThatReleasedAnAuthorisationTakesNothingOrIsListed(String before, @Nullable String after,
+    void aRequestThatMayHaveEndedWithItsChargeIsListedUntilAnEventDecides(String before, @Nullable String after,
             long merchant, int exceptions) {
         OneShard ledger = across(before, after);
         assertThat(ledger.balance("shop")).isEqualTo(merchant);
@@ -140,8 +134,10 @@ final class BackfillTest extends LedgerScript {
         ledger.version = RuleVersion.V0_4;
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.playAll(ledger, payment, before);
+        long held = ledger.balance("shop");
         ledger.version = RuleVersion.LATEST;
         ledger.sweepAfter(0);
+        assertThat(ledger.balance("shop")).as("the backfill moves no money").isEqualTo(held);
         if (after != null) Story.playAll(ledger, payment, after);
         return ledger;
     }

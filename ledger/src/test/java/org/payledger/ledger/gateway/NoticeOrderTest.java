@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -117,15 +118,18 @@ final class NoticeOrderTest {
         assertThat(ledger.balance("shop")).isEqualTo(600);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"ask amount=300; ask id=x amount=300; refund amount=300",
-            "ask id=x amount=300; ask amount=300; refund amount=300",
-            "ask id=x amount=300; refund amount=300; ask amount=300",
-            "refund amount=300; ask id=x amount=300; ask amount=300"})
-    void theNoticeOfARequestWithAnIdStandsInForNoOther(String story) {
-        OneShard ledger = new OneShard();
-        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT), story);
-        assertThat(ledger.balance("shop")).isEqualTo(400);
+    /** In the one other order, the notice has stood in already, and the request with its id is refused. */
+    @Test
+    void theNoticeOfARequestWithAnIdStandsInForNoOther() {
+        List<String> refused = Story.steps("ask amount=300; refund amount=300; ask id=x amount=300");
+        permutations(refused).filter(steps -> !steps.equals(refused)).forEach(steps -> {
+            OneShard ledger = new OneShard();
+            Recorded payment = ledger.pay("order", Story.AMOUNT);
+            playAsACaller(ledger, payment, steps);
+            Story.play(ledger, payment, "refund amount=300");
+            assertThat(List.of(ledger.view(payment).totals().status(), ledger.balance("shop"), ledger.open()))
+                    .as("%s", steps).containsExactly(Facts.Status.SUCCEEDED, 400L, List.of());
+        });
     }
 
     @ParameterizedTest
@@ -321,7 +325,27 @@ final class NoticeOrderTest {
                 sum(view, Fact.Type.REFUND_SUCCEEDED),
                 sum(view, Fact.Type.DISPUTE_LOST),
                 sum(view, Fact.Type.DISPUTE_OPENED)));
+        assertEndedWithTheirCharges(view, steps);
         return end;
+    }
+
+    /** The sums leave out just the refunds of failed charges, and those are listed as the processor left them. */
+    private static void assertEndedWithTheirCharges(PaymentView view, List<String> steps) {
+        Set<String> failed = steps.stream().filter(step -> step.startsWith("fail") && !step.contains("account="))
+                .map(Story::charge).filter(charge -> !charge.isEmpty()).collect(Collectors.toSet());
+        List<String> tries = steps.stream()
+                .filter(step -> step.contains("refund") && failed.contains(Story.charge(step))).toList();
+        Map<String, Fact.Type> ended = view.lines().stream().filter(line -> line.ended() != null)
+                .collect(Collectors.toMap(line -> line.fact().id(), line -> line.fact().type()));
+        assertThat(ended.keySet()).as("%s", steps)
+                .isSubsetOf(tries.stream().flatMap(step -> Stream.of(Story.id(step), Story.label(step))).toList());
+        tries.stream().collect(Collectors.groupingBy(Story::id)).forEach((id, notices) -> {
+            if (notices.stream().anyMatch(step -> !Story.label(step).isEmpty())) return;
+            assertThat(ended).as("%s", steps).containsEntry(id,
+                    notices.stream().anyMatch(step -> step.startsWith("unrefund"))
+                            ? Fact.Type.REFUND_FAILED
+                            : Fact.Type.REFUND_SUCCEEDED);
+        });
     }
 
     private static long sum(PaymentView view, Fact.Type type) {

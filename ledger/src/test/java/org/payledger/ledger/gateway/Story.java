@@ -57,6 +57,11 @@ final class Story {
         return words(step).getOrDefault("for", "");
     }
 
+    /** Empty for a notice in the ledger's own format. */
+    static String charge(String step) {
+        return words(step).getOrDefault("charge", "");
+    }
+
     static Notice notice(String step) {
         Map<String, String> words = words(step);
         String verb = step.split(" ", -1)[0];
