@@ -48,6 +48,21 @@ final class BackfillTest extends LedgerScript {
     }
 
     @Test
+    void soIsOneWhoseClaimMovesBeforeTheWalkHasReadIt() {
+        open(RuleVersion.V0_3);
+        pay(key);
+        world.follow(RuleVersion.LATEST);
+        IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
+        while (world.await(gateway.status(3)).recordsToBackfill() != null)
+            world.await(new Backfiller(gateway, 3).step());
+        world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3));
+        finalizeUpgrade();
+        sweepAfter(33 * DAY);
+        pay(key);
+        assertIsOnlyListed();
+    }
+
+    @Test
     void soAreTwoUsesBeforeIt() {
         open(RuleVersion.V0_4);
         pay(key);
