@@ -96,7 +96,7 @@ final class ChargeFile {
     /** An entry past the limit is delivered or listed as an exception by its own event, and is then forgotten. */
     Stored stored() {
         List<String> kept = listed.stream().limit(MAX_ENTRIES).toList();
-        var margin = new Margin(notes, kept.stream().filter(not(Complaints::isKnownToEarlierRelease)).toList(),
+        var margin = new Margin(notes.stored(), kept.stream().filter(not(Complaints::isKnownToEarlierRelease)).toList(),
                 settled.stream().limit(MAX_ENTRIES).toList(), moves);
         return new Stored(sentDismissals().isEmpty() ? FORMAT : FORMAT_WITH_DISMISSAL, name, payment, vouched, fetched,
                 state,

@@ -22,6 +22,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     private static final String TAKEN_BACK = "the ledger took for a release ";
     private static final String PAID_OUT = "the charge has failed, but Stripe has paid out ";
     private static final String RECORDED = "the recorded refund ";
+    private static final String WAITS = " is not applied, since its charge's payment, capture or currency is unknown or does not fit";
     private static final String RETURNED = "the refund ";
 
     static Anomaly.Kind kindOf(String complaint) {
@@ -61,7 +62,10 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         }
         file.waiting().forEach(one -> complaints.add(waiting(one)));
         if (file.name != null) complaints.addAll(unfollowedMoney(file));
-        return Stream.concat(complaints.stream(), file.listed.stream().filter(this::isStandingDoubt)).distinct()
+        return Stream
+                .concat(complaints.stream(),
+                        file.listed.stream().filter(one -> isStandingDoubt(one) || isForgotten(one, file)))
+                .distinct()
                 .toList();
     }
 
@@ -92,12 +96,17 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     }
 
     private static String waiting(Adjustment one) {
-        return one.describe()
-                + " is not applied, since its charge's payment, capture or currency is unknown or does not fit";
+        return one.describe() + WAITS;
     }
 
     private static String paidOut(ChargeFile file, long amount) {
         return PAID_OUT + amount + " " + file.state.currency() + " for its refunds and disputes";
+    }
+
+    /** Whether it is about an entry that waited, and for which the file had no room. */
+    private static boolean isForgotten(String complaint, ChargeFile file) {
+        return file.isFull() && complaint.endsWith(WAITS)
+                && file.all().stream().noneMatch(one -> waiting(one).equals(complaint));
     }
 
     private boolean isStandingDoubt(String complaint) {

@@ -1,9 +1,9 @@
 package org.payledger.server.stripe;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -59,12 +59,17 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         RefundNotes next = withTotal(sighting, event);
         Turn turn = sighting.turn();
         if (turn == null) return next;
-        // Those that have come back are first, so that the limit drops none of them.
+        // Those that have come back are first, in the order of their listing, so that the limit drops none that is listed.
         List<Turn> latest = Stream.concat(turns.stream(), Stream.of(turn))
-                .collect(Collectors.toMap(Turn::refund, one -> one, BinaryOperator.maxBy(Turn.ORDER), TreeMap::new))
-                .values().stream().sorted(Comparator.comparing(one -> one.way != Turn.Way.RETURNED))
-                .limit(ChargeFile.MAX_ENTRIES).toList();
+                .collect(Collectors.toMap(Turn::refund, one -> one, BinaryOperator.maxBy(Turn.ORDER),
+                        LinkedHashMap::new))
+                .values().stream().sorted(Comparator.comparing(one -> one.way != Turn.Way.RETURNED)).toList();
         return new RefundNotes(next.totals, next.failures, takenBack, latest);
+    }
+
+    /** A turn past the limit is forgotten once its own event has listed it. */
+    RefundNotes stored() {
+        return new RefundNotes(totals, failures, takenBack, turns.stream().limit(ChargeFile.MAX_ENTRIES).toList());
     }
 
     /** The refunds that have come back, and have neither succeeded again nor failed. The ledger still counts them. */

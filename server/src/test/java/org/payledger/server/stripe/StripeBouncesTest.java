@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -274,6 +276,41 @@ class StripeBouncesTest extends StripeScript {
         sale.finish(refund, succeeds);
         rig.send(rig.account.take().reversed());
         expect(succeeds ? "succeeded 7000" : "succeeded 10000");
+    }
+
+    @Test
+    @Timeout(600)
+    void moreThanTheFileHoldsAreListedAllTheSame() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        rig.push();
+        for (int count = 0; count < ChargeFile.MAX_ENTRIES + 5; count++) {
+            var refund = sale.refund(1);
+            rig.account.take();
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            rig.push();
+        }
+        assertThat(rig.exceptions()).hasSize(ChargeFile.MAX_ENTRIES + 5);
+    }
+
+    @Test
+    @Timeout(600)
+    void oneThatAFullFileForgetsWhileItWaitsStaysListedUntilItIsSentAgain() throws IOException {
+        restart(false, false);
+        Sale sale = sale().authorize();
+        sale.capture(7_000);
+        List<Event> capture = rig.account.take();
+        rig.send(List.of(capture.getLast()));
+        IntStream.range(0, ChargeFile.MAX_ENTRIES).forEach(_ -> sale.refund(1));
+        pushOnly("refund.created");
+        sale.refund(3_000);
+        List<Event> waiting = List.of(rig.account.take().getFirst());
+        rig.send(waiting);
+        rig.send(capture);
+        expect("succeeded 6500", "unmatched");
+        rig.send(waiting);
+        expect("succeeded 3500");
     }
 
     @Test
