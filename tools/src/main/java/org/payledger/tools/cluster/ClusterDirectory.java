@@ -124,15 +124,16 @@ public record ClusterDirectory(Path root) {
                 Files.createTempDirectory(root, ".draft-" + ProcessHandle.current().pid() + "-"));
         try {
             draft.write(map, sites, access, security, jvmOptions);
+            ConfigFiles.write(draft.root.resolve(OperatorsMap.FILE_NAME), map);
             for (int shard = 0; shard < map.placements().size(); shard++)
                 draft.found(map, shard, seed);
             Disk.syncTree(draft.root);
+            // An earlier cluster may have left its map here.
+            Files.deleteIfExists(root.resolve(OperatorsMap.FILE_NAME));
             adopt(draft);
         } finally {
             Disk.deleteTree(draft.root);
         }
-        // This replaces any map that an earlier cluster has left here.
-        ConfigFiles.write(root.resolve(OperatorsMap.FILE_NAME), map);
         // The file that says that there is a cluster must not reach the disk before the cluster does.
         Disk.sync(root);
         ConfigFiles.write(accessFile(), access);
