@@ -7,7 +7,8 @@
 **Cause.** The charge's file forgot its former name, so an earlier event looked like a new label.
 
 **Fix.** The file keeps its former names. One that still means no payment contradicts nothing, and nor does an id that the ledger never issued. Once the payment has the charge's notices, those that were listed under a former id are withdrawn.
+The file notes them as it sends them, since a tester showed that its present state does not tell the earlier totals.
 
-**Test.** `StripeNamesTest.aMistypedIdThatWasCorrectedLeavesNothingListed` and `aKeyThatWasCorrectedIsListedOnce`.
+**Test.** `StripeNamesTest.aMistypedIdThatWasCorrectedLeavesNothingListed`, `norDoSeveralCapturesAndASecondMistake` and `aKeyThatWasCorrectedIsListedOnce`.
 
 **Cost.** Each event of such a charge takes a write for each of its notices. What lapsed under a mistyped key stays listed as `unmatched`, beside the `contradiction` that explains it.

@@ -7,7 +7,8 @@
 **Cause.** Each node believes for an hour that an account is enrolled, and only the node that dropped it knew better.
 
 **Fix.** A refused account stays, and is dropped only after two hours of refusals. A node that enrols it starts those hours again, so no node can believe in an account that has been dropped.
+Dropping it is a matter of its own, since a tester showed that the day's refusal may have been closed after an earlier lapse.
 
-**Test.** `StripeHealingTest.oneThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt` and `norIsItDroppedWhileANodeBelievesThatItIsEnrolled`. `suchAnAccountThatHasLeftIsListedOnceAndThenLeftAlone` now expects a second try.
+**Test.** `StripeHealingTest.oneThatWasRefusedIsHealedAfterAnEventOnANodeThatKnewIt` and `norIsItDroppedWhileANodeBelievesThatItIsEnrolled`. `suchAnAccountThatHasLeftIsListedWhenItIsRefusedAndWhenItIsLeftAlone` expects the second try and the second matter.
 
-**Cost.** An account that has left is asked for two hours longer.
+**Cost.** An account that has left is asked for two hours longer, and is listed twice.

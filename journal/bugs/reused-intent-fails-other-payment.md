@@ -6,10 +6,10 @@
 
 **Cause.** Stripe defines `latest_charge` as the latest charge that the intent has created, so it names the declined one until there is another. Each event of the intent was filed under it, and seemed to relabel it.
 
-**Fix.** An intent that waits for its customer names no charge, and a decline relabels none. If the intent ends under another label than its declined charge has, that is an attempt of its own.
+**Fix.** An intent that waits for its customer names no charge, and a decline relabels none. An intent's decline gives no label at all, since a tester showed that it could come first and claim the earlier charge. If the intent ends under another label than its declined charge has, that is an attempt of its own.
 
 **Test.** `StripeNamesTest.anIntentThatIsGivenToAnotherPaymentLeavesItsDeclinedChargeBehind`.
 
 **Cost.** None.
 
-**What stays.** If the cancellation comes before the failure of an earlier bank debit, it is still taken for a relabelling. That moves no money, and is listed.
+**What stays.** If the cancellation comes before the failure of an earlier bank debit, it is still taken for a relabelling. The first payment then stays pending, and a `contradiction` says so.

@@ -332,7 +332,13 @@ final class ChargeFile {
             one.after(dismissals).notice(charge(one.currency())).ifPresent(notices::add);
             return entry.sent ? entry : new Entry(one, true, true);
         });
+        if (isMistyped()) moves = moves.refusing(notices);
         return notices;
+    }
+
+    /** Whether it names an id that the ledger never issued. */
+    boolean isMistyped() {
+        return name != null && !name.byKey() && payment.isEmpty();
     }
 
     /** Notes that the ledger has what {@link #send} returned. */

@@ -138,6 +138,11 @@ record ChargeState(String currency, long amount, long captured, long created, St
         return stage == Stage.ENDED || (declined && stage != Stage.AUTHORIZED);
     }
 
+    /** Whether it was declined before any money was under way, which ends no payment. */
+    boolean isMereDecline() {
+        return declined && !failed();
+    }
+
     /** Whether Stripe has booked money for it, and has not taken it back. */
     boolean holdsMoney() {
         return stage != Stage.AUTHORIZED && !failed();

@@ -32,7 +32,7 @@ final class ConnectedAccounts {
     /** An account may have been dropped meanwhile, or lost with a forced quorum. */
     private static final Duration RECHECK = Duration.ofHours(1);
     /** An account is dropped only once no node can still believe that it is enrolled. */
-    static final Duration PATIENCE = RECHECK.multipliedBy(2);
+    private static final Duration PATIENCE = RECHECK.multipliedBy(2);
 
     /**
      * Times are epoch seconds, or {@link #UNSET}.
@@ -144,10 +144,14 @@ final class ConnectedAccounts {
         }
     }
 
-    void dropIfLongRefused(BackgroundGateway ledger, String id) {
-        long limit = clock.instant().minus(PATIENCE).getEpochSecond();
+    /** Gives up a lapse that has lasted, unless it has been ended meanwhile. That is listed first. */
+    void dropIfLongRefused(BackgroundGateway ledger, String id, long since) {
+        Instant start = Instant.ofEpochSecond(since);
+        if (start.plus(PATIENCE).isAfter(clock.instant())) return;
+        listGap(ledger, id, "healing has been refused its events since " + start
+                + ", and reads none until another is delivered; reconcile its report");
         changeAndKeep(ledger,
-                roster -> roster.accounts.computeIfPresent(id, (_, old) -> old.refused <= limit ? null : old));
+                roster -> roster.accounts.computeIfPresent(id, (_, old) -> old.refused == since ? null : old));
     }
 
     private synchronized Roster changeAndKeep(BackgroundGateway ledger, Consumer<Roster> change) {

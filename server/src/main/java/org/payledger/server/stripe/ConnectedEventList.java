@@ -89,10 +89,9 @@ final class ConnectedEventList extends StripeEventList {
                             "healing cannot read its events of " + day + ", and has been refused since those up to "
                                     + lapse + "; reconcile its report once that day is over." + cause));
         } else {
-            ConnectedAccounts.listGap(ledger, account, "healing was refused its events on " + dayOf(since)
-                    + ". If that lasts for " + ConnectedAccounts.PATIENCE.toHours()
-                    + " hours, it reads none until another is delivered; reconcile its report." + cause);
-            accounts.dropIfLongRefused(ledger, account);
+            ConnectedAccounts.listGap(ledger, account,
+                    "healing was refused its events on " + dayOf(since) + ", and will try again." + cause);
+            accounts.dropIfLongRefused(ledger, account, since);
         }
     }
 

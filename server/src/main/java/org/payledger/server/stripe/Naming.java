@@ -3,6 +3,7 @@ package org.payledger.server.stripe;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Delivery;
 import org.payledger.ledger.model.Anomaly;
@@ -73,8 +74,9 @@ final class Naming {
     /** Call it once the payment has the charge's notices. The ledger has listed those that named an unknown id. */
     void withdrawUnknownIds() {
         file.moves.former().stream().filter(name -> !name.byKey())
-                .flatMap(name -> file.described().stream().map(notice -> ledger
-                        .call(gateway -> gateway.withdraw(Anomaly.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
+                .flatMap(name -> Stream.concat(file.described().stream(), file.moves.refused().stream()).distinct()
+                        .map(notice -> ledger
+                                .call(gateway -> gateway.withdraw(Anomaly.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
                 .toList().forEach(CompletableFuture::join);
     }
 
@@ -131,7 +133,8 @@ final class Naming {
     /** Earlier events still bear a name that meant no payment, and may come at any time. */
     private boolean isCorrected(PaymentName name, String payment) {
         boolean mistyped = !name.byKey() && payment.isEmpty();
-        return !file.payment.isEmpty() && (mistyped || (file.moves.former().contains(name) && find(payment).isEmpty()));
+        if (file.payment.isEmpty()) return mistyped && file.isMistyped();
+        return mistyped || (file.moves.former().contains(name) && find(payment).isEmpty());
     }
 
     private void moveTo(PaymentName name, String payment) {

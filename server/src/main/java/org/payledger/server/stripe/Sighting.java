@@ -66,10 +66,10 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         return new Sighting(intent, name, state, adjustments, turn, intent);
     }
 
-    /** A decline moves nothing, and may bear an earlier or a later label of its intent, so it relabels nothing. */
+    /** A decline moves nothing, and may bear an earlier label of its intent, so it relabels nothing. */
     @Nullable
     PaymentName nameFor(ChargeFile file) {
-        return file.name != null && state.declined() && !state.failed() ? null : name;
+        return file.name != null && state.isMereDecline() ? null : name;
     }
 
     private static Sighting ofCharge(JsonNode charge, Envelope event) {
@@ -93,7 +93,9 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
                 && state.stage() == ChargeState.Stage.AUTHORIZED) {
             charge = "";
         }
-        return new Sighting(charge, PaymentName.in(intent), state, List.of(), null, Envelope.idOf(intent));
+        // A decline may have made no charge, and its label then says nothing of the latest.
+        return new Sighting(charge, state.isMereDecline() ? null : PaymentName.in(intent), state, List.of(), null,
+                Envelope.idOf(intent));
     }
 
     private static Sighting ofAdjustment(JsonNode object, List<Adjustment> adjustments, RefundNotes.@Nullable Turn turn,

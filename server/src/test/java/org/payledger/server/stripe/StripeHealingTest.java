@@ -218,7 +218,7 @@ class StripeHealingTest {
     }
 
     @Test
-    void suchAnAccountThatHasLeftIsListedOnceAndThenLeftAlone() {
+    void suchAnAccountThatHasLeftIsListedWhenItIsRefusedAndWhenItIsLeftAlone() {
         saleOf("acct_unlisted", "first");
         rig.answers = _ -> "403";
         int before = rig.api.requests.get();
@@ -227,7 +227,8 @@ class StripeHealingTest {
         readOnANewNode(2 * DAY, 2 * DAY + 10);
         readOnANewNode(3 * DAY, 3 * DAY + 10);
         assertThat(rig.api.requests).hasValue(before + 2);
-        assertThat(rig.exceptions()).singleElement().asString().contains("healing_gap", "acct_unlisted");
+        assertThat(rig.exceptions()).hasSize(2)
+                .allSatisfy(listed -> assertThat(listed.toString()).contains("healing_gap", "acct_unlisted"));
     }
 
     @Test

@@ -102,7 +102,7 @@ class StripeNamesTest extends StripeScript {
             sale.intent.setMetadata(Map.of("payledger_key", "new-" + seed));
             sale.intent.setAmount(8_000L);
             sale.tell("requires_action", "requires_action");
-            if (!bounced) sale.tell("payment_failed", "requires_payment_method");
+            sale.tell("payment_failed", "requires_payment_method");
             if (paid) sale.pay();
             else
                 sale.cancel();
@@ -129,6 +129,17 @@ class StripeNamesTest extends StripeScript {
         relabel(sale, "payledger_payment", id);
         assertThat(rig.send(mistyped)).doesNotContain("200 exception");
         expect("succeeded 7000");
+    }
+
+    @Test
+    void norDoSeveralCapturesAndASecondMistake() {
+        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).authorize();
+        sale.captureSome(3_000).capture(7_000);
+        rig.push();
+        relabel(sale, "payledger_payment", "pay_other");
+        expect("pending 10000", "unknown_payment");
+        relabel(sale, "payledger_payment", id);
+        expect("succeeded 10000");
     }
 
     @Test
