@@ -1,9 +1,11 @@
 package org.payledger.ledger.shard;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.PaymentState;
 import org.payledger.ledger.model.PaymentState.Attempt;
@@ -16,11 +18,12 @@ import org.payledger.ledger.store.Store;
 /**
  * Under version 4, a recorded refund of a charge that failed counted again under the next. Whether that is wrong cannot be
  * told from what release 0.4.0 said: it called a refund failed that had been paid out, and was silent about most
- * releases. So such a request is listed for as long as it counts, until an event of the failed charge decides.
+ * releases. So such a request is listed for as long as it counts, until an event of the failed charge decides. So is
+ * any other refund that such a charge may have paid out.
  */
 record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
     static boolean mayBeIn(PaymentState state) {
-        return state.requests() > 0 && state.attempts().stream().anyMatch(PaymentDraft::cancels);
+        return state.parts() > 0 && state.attempts().stream().anyMatch(PaymentDraft::cancels);
     }
 
     /** Takes note of news of a payment, whose rows have been saved. */
@@ -31,27 +34,42 @@ record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
         Set<Long> undecided = undecidedAmounts(payment, state.attempts(), refunds);
         Set<String> waiting = PaymentViews.of(binding, parts).lines().stream().filter(PaymentView.Line::isWaiting)
                 .map(line -> line.fact().id()).collect(Collectors.toSet());
+        List<Long> counted = new ArrayList<>();
         for (Refund refund : refunds) {
             if (refund.asked() == 0) continue;
+            boolean doubtful = binding.charge() != null && waiting.contains(refund.id())
+                    && undecided.contains(refund.asked()) && refund.attempts().stream().noneMatch(binding::counts);
+            if (doubtful) counted.add(refund.asked());
             anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the recorded refund " + refund.id()
                     + " counts, but may have failed with an earlier charge or only released it;"
-                    + " it is right if the processor paid it out"),
-                    binding.charge() != null && waiting.contains(refund.id()) && undecided.contains(refund.asked())
-                            && refund.attempts().stream().noneMatch(binding::counts));
+                    + " it is right if the processor paid it out"), doubtful);
         }
+        for (Refund refund : refunds) {
+            if (refund.noticed() == 0 || failedCharges(refund, state.attempts()).noneMatch(OldRequests::heldMoney)) continue;
+            anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the refund " + refund.id()
+                    + " of a charge that failed counts for nothing; that is right unless the processor paid it out"),
+                    !refund.tries().cancelled() && !counted.remove(Long.valueOf(refund.noticed())));
+        }
+    }
+
+    private static Stream<Attempt> failedCharges(Refund refund, List<Attempt> attempts) {
+        return refund.attempts().stream().filter(index -> index != Binding.NO_CHARGE).map(attempts::get)
+                .filter(PaymentDraft::cancels);
+    }
+
+    private static boolean heldMoney(Attempt attempt) {
+        return attempt.processing() || attempt.charge().captured() > 0;
     }
 
     /** Those of the refunds of failed charges that version 5 has not ended, and the whole if a charge was only authorised. */
     private static Set<Long> undecidedAmounts(Recorded payment, List<Attempt> attempts, List<Refund> refunds) {
         Set<Long> amounts = new HashSet<>();
         for (Refund refund : refunds) {
-            if (!refund.tries().cancelled() && refund.attempts().stream()
-                    .anyMatch(index -> index != Binding.NO_CHARGE && PaymentDraft.cancels(attempts.get(index)))) {
+            if (!refund.tries().cancelled() && failedCharges(refund, attempts).findAny().isPresent()) {
                 amounts.add(refund.fact().amount());
             }
         }
-        if (attempts.stream().anyMatch(attempt -> PaymentDraft.cancels(attempt) && !attempt.processing()
-                && attempt.charge().captured() == 0)) {
+        if (attempts.stream().anyMatch(attempt -> PaymentDraft.cancels(attempt) && !heldMoney(attempt))) {
             amounts.add(PaymentTerms.of(payment).amount());
         }
         return amounts;

@@ -198,8 +198,8 @@ final class Payments {
     boolean meansMoreAtVersion5(long position, Notice notice) {
         if (!(journal.sequel(position) instanceof Sequel.Totalled(PaymentState state, _))) return false;
         return switch (notice) {
-            case Notice.Processing _ ->
-                new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
+            case Notice.Processing _ -> OldRequests.mayBeIn(state)
+                    || new Binding(state, PaymentTerms.of(journal.read(position)).amount()).triesAgain();
             case Notice.Captured _ -> OldRequests.mayBeIn(state);
             default -> false;
         };

@@ -134,6 +134,11 @@ final class BackfillTest extends LedgerScript {
             ask id=x amount=1000; fail charge=c; succeed charge=d | unrefund charge=c amount=1000 | 1000 | 0
             ask amount=1000; fail charge=c; succeed charge=d | process charge=c | 0 | 0
             ask amount=300; fail charge=c; succeed charge=d | | 700 | 0
+            succeed charge=c captured=1000; unrefund charge=c amount=300; fail charge=c | | 0 | 1
+            process charge=c; refund charge=c amount=300 for=a; fail charge=c; succeed charge=d | | 1000 | 1
+            process charge=c; refund charge=c amount=300 for=a; fail charge=c; succeed charge=d | fail charge=c | 1000 | 0
+            ask amount=300; succeed charge=c captured=1000; unrefund charge=c amount=300; fail charge=c | | 0 | 1
+            ask amount=300; process charge=c; unrefund charge=c amount=300; fail charge=c | succeed charge=d | 700 | 1
             fail charge=c; succeed charge=d; ask id=a amount=1000 | refund charge=d amount=1000 for=a | 0 | 0
             fail charge=c; succeed charge=d; ask amount=1000 | refund charge=d amount=1000 | 0 | 0
             """)
