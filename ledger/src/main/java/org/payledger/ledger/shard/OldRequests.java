@@ -45,7 +45,8 @@ record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
                     + " it is right if the processor paid it out"), doubtful);
         }
         for (Refund refund : refunds) {
-            if (refund.noticed() == 0 || failedCharges(refund, state.attempts()).noneMatch(OldRequests::heldMoney)) continue;
+            if (refund.noticed() == 0 || failedCharges(refund, state.attempts()).noneMatch(OldRequests::heldMoney))
+                continue;
             anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the refund " + refund.id()
                     + " of a charge that failed counts for nothing; that is right unless the processor paid it out"),
                     !refund.tries().cancelled() && !counted.remove(Long.valueOf(refund.noticed())));

@@ -149,6 +149,13 @@ final class BackfillTest extends LedgerScript {
         assertThat(ledger.open()).hasSize(exceptions);
     }
 
+    /** Stripe has paid a refund out of the first charge. */
+    @Test
+    @ExpectedToFail(value = "only the charge's file knows of it", withExceptions = AssertionError.class)
+    void aRefundThatVersion4KeptFromTheLedgerIsListed() {
+        assertThat(across("succeed charge=c captured=1000; fail charge=c; succeed charge=d", null).open()).isNotEmpty();
+    }
+
     private static OneShard across(String before, @Nullable String after) {
         OneShard ledger = new OneShard();
         ledger.version = RuleVersion.V0_4;
