@@ -233,7 +233,11 @@ final class Polls {
             Verdict verdict = poll.judge(Objects.requireNonNull(own),
                     node -> order.indexOf(node) >= asked || !follower(node).slow);
             if (verdict != null) end(verdict);
-            else if (heard == asked) askUpTo(order.size());
+            else if (heard == asked && asked < order.size()) {
+                askUpTo(order.size());
+                // Those that are known to be slow are no longer awaited, now that they have been asked.
+                decide();
+            }
         }
 
         private void end(Verdict verdict) {

@@ -26,7 +26,7 @@ final class PollsTest {
         public CompletableFuture<byte[]> exchange(int node, byte[] report) {
             asked.add(node);
             if (node == silent) return new CompletableFuture<>();
-            var answer = new CrossCheck.Report(0, 0, new byte[0], Origin.own(node), null, Opinion.given(1, 2, 3));
+            var answer = new CrossCheck.Report(0, 0, new byte[0], Origin.own(node), null, opinion);
             return loop.after(Duration.ofMillis(60).toNanos()).thenApply(_ -> CrossCheck.Report.CODEC.encode(answer));
         }
     }
@@ -43,6 +43,7 @@ final class PollsTest {
     private final Polls polls = new Polls(0, 0, loop, leader, new CrossCheck(0, loop, new Followers(), leader));
     private final List<Integer> asked = new ArrayList<>();
     private int silent = -1;
+    private Opinion opinion = Opinion.given(1, 2, 3);
 
     @Test
     void whileAllAreSlowOnlyOneIsAskedUntilItFallsSilent() {
@@ -52,6 +53,18 @@ final class PollsTest {
         silent = 1;
         assertThat(confirm()).containsExactly(1, 2);
         assertThat(confirm()).containsExactly(2);
+    }
+
+    /** A follower of 0.4.0 always abstains. */
+    @Test
+    void oneThatIsKnownToBeSilentIsNotWaitedForWhenTheOtherAbstains() {
+        opinion = Opinion.ABSTAINS;
+        silent = 2;
+        for (int i = 0; i < 40; i++)
+            confirm();
+        long start = loop.nanoTime();
+        confirm();
+        assertThat(Duration.ofNanos(loop.nanoTime() - start)).as("simulated time").isLessThan(Duration.ofMillis(100));
     }
 
     /** Returns who was asked. */
