@@ -11,7 +11,7 @@ is forced. There were three forms: an account got its opening balance twice, a l
 
 - It applies the entries that it does not know to be committed to a copy of its shard, and notes the transactions that took one step (`TailRehearsal`).
 - If the map says that the slot of such a key, payer or account may have left, it puts up a fence on each later shard and asks them (`TailCheck`).
-- A committed entry left its claim or account in the slot, with its exact time, and no other shard has a result for its key. The first entry that fails this was never committed, so the log is cut there.
+- A committed entry left its claim or account in the slot, with its exact time, and no other shard has a result for its key. The first entry that fails this was never committed, so the log is cut there, and what is cut is set aside.
 
 Only later shards are asked, so shards that are forced together do not wait for each other.
 

@@ -72,6 +72,7 @@ record Opening(Site site, long nonce, int generation, long nowMicros, long start
             if (plan instanceof Plan.Force(Position lastKept)) {
                 LOG.warn("Group {} goes on with this node alone, by an operator's order. Anything after {} is lost",
                         site.group(), lastKept);
+                directory.setAside(files.log().read(lastKept.index() + 1, files.last().index()));
                 // Of two quorums that were forced apart, the later has probably served since the other was given up.
                 files.forceQuorum(nowMicros << 10 | (nonce & 1023), lastKept);
                 // The order has made this log the whole truth.

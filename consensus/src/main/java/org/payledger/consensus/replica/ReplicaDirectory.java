@@ -161,6 +161,16 @@ public final class ReplicaDirectory {
         }
     }
 
+    /** Keeps the data of entries that a forced quorum is about to cut from this replica's own log. */
+    void setAside(List<Entry> cut) throws IOException {
+        for (Entry entry : cut) {
+            Disk.createDirectories(setAside);
+            Disk.replace(
+                    setAside.resolve(root.getFileName() + "-entry-" + entry.index() + "-" + entry.position().term()),
+                    entry.data());
+        }
+    }
+
     /** A replica that was set aside with committed entries, and that no operator has yet taken away. */
     Optional<Path> setAsideWithLoss() throws IOException {
         if (!Files.isDirectory(setAside)) return Optional.empty();

@@ -3,6 +3,8 @@ package org.payledger.tools.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.server.cluster.SlotMove;
+import org.payledger.storage.files.Disk;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
@@ -48,13 +51,15 @@ final class ReplacedSurvivorTest {
     }
 
     @Test
-    void aPaymentThatOnlyItLoggedIsNotMadeBesideItsRetry() {
+    void aPaymentThatOnlyItLoggedIsNotMadeBesideItsRetry() throws IOException {
         logAlone(payment);
         replaceAndGrow();
         Reply paid = script.callers.await(payment);
         force(loseTheShard());
         assertThat(script.callers.await(payment).body()).isEqualTo(paid.body());
         assertThat(balance(shop)).isOne();
+        Path setAside = NodeProcess.directoryOn(cluster.machine(survivor).disk()).consensus().resolve("set-aside");
+        assertThat(Disk.list(setAside)).anyMatch(file -> file.toString().contains("group-1-entry-"));
     }
 
     @Test
