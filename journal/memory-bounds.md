@@ -12,7 +12,8 @@ The run itself was not kept, so this is from runs like it. A node that is sized 
 |---|---|---|
 | The heap, which is touched as it is first used | Up to 1 GB | Within two minutes of load |
 | Write buffers and caches | 0.1 to 0.3 GB | Within minutes |
-| Resident accounts, with a part for each shard that has posted to them | 0.1 to 0.3 GB for a million customers | With the number of accounts |
+| Resident accounts, with a part for each shard that has posted to them | 0.12 GB for a million customers, and about as much again on 48 shards | With the number of accounts |
+| [Resident refunds and disputes](bugs/refunds-stay-in-memory.md) | 8 B a payment of the standard mix | Fixed: at 64 MB |
 | Filters and indexes | 3.5 B a payment at this size | With the retention |
 | [Padding that nothing counted](bugs/stores-hold-twice-their-memory.md) | Up to as much again as the buffers and accounts, slowly | Fixed |
 
@@ -29,7 +30,28 @@ A lone node with the default settings for 4 GiB took the standard mix flat out i
 | After | 2, 16 | 24.0 million | 2,045; 2,113; 2,229; 2,401 | 361 | 134; 477, at 26 minutes |
 
 The heap levels off: on one core, no full collection left over 435 MB. **The process does not quite.** After the fixes it grew by 12 to 18 B a payment, which is about what the gauges of resident tables and indexes grew by. Those count towards the stores' limit,
-which no run came near. No run had replication, or more than two cores.
+which no run came near. Most of that was the refunds and disputes, as the next runs showed.
+
+## With replication
+
+Three nodes took the same load, with native memory tracking on, and their mappings and gauges read each minute. The machine's load was 45 to 160, and the nodes' cores were shared with the load and with a second cluster.
+The figures are one node's, and the other two ended within 55 MB of it. No node exited, and no answer was wrong.
+
+| Refunds and disputes | Cores; shards that a node leads | Payments | Resident MB after 5, 10, 20 and 30 minutes | Resident tables, MB | Filters and indexes, MB |
+|---|---|---|---|---|---|
+| Stay in memory | 1; 1 | 14.9 million | 1,744; 1,700; 1,694; 1,806 | 159; 182; 193; 247 | 22 to 59 |
+| Stay in memory | 3, shared by the nodes; 16 | 3.8 million | 2,094; 2,167; 2,152; 2,309 | 180; 192; 210; 241 | 3 to 19 |
+| Are limited | 3, shared by the nodes; 1 | 23.4 million | 1,598; 1,612; 1,688; 1,707 | 155; 121; 121; 122 | 19 to 91 |
+| Are limited | 1; 16 | 8.5 million | 2,097; 2,242; 2,287; 2,350 | 206; 234; 282; 264 | 12 to 45 |
+
+- **With one shard each, memory levels off, but for the filters and indexes.** Those grow by about 4 B a payment until keys expire, and are counted. The JVM's code, classes, threads and collector stayed at about 145 MB, and its direct buffers at 87 MB.
+- **With sixteen it nearly does.** The last ten minutes added 16 to 63 MB on the three nodes. The refunds left memory only in the 24th minute, and the merchants probably still gained parts on the 48 shards.
+- Each replica takes roughly 8 MB beyond its gauges, which fits its partly used chunks and its log's buffer. That does not grow with time, but a node with very many replicas and full stores has little to spare.
+- The first two runs had the lowest priority for most of their time, and were starved: 82,482 and 1,416 requests had no final answer within a minute. In the last, 66 had none. So final balances were checked only in the third.
+- The last run had `checkpoint_log_mb` at 12, since the default logs of 144 replicas outgrew the disk that it was given after 12 minutes. By then the default had reached 2,395 MB.
+- The third run's rate rose to 17,400 payments a second just after its refunds left memory, and fell to about 9,400 from the 18th minute. That fall was not traced.
+
+So the growth from 0.9 to 2.1 GB fits a heap that is touched as it is first used, the padding, the buffers, and about 12 B for each payment.
 
 ## Bounds
 
@@ -58,6 +80,7 @@ The last grows with faults, and not with load. Ten leaps a day for ten years com
 | Outside the heap | Grows with | Bound |
 |---|---|---|
 | Filters and indexes, resident tables, write buffers, caches and views | Keys, accounts, writes | Together seven tenths of what the heap leaves. At that limit [requests get 429](../docs/storage.md#memory-limits) |
+| Resident refunds and disputes | Their history | A sixteenth of `store_memory_mb`, within the row above |
 | Spare chunks | Writes | An eighth of `store_memory_mb` |
 | A log's buffer for one write | Replicas | One and a half times its largest write: 1.6 MB each in a run with 256 shards |
 | Sockets' buffers | Connections, peers | Counted with the callers' eighth and the peers' 128 MB |
