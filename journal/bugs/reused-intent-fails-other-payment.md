@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What stays.** If the cancellation comes before the failure of an earlier bank debit, it is still taken for a relabelling. The first payment then stays pending, and a `contradiction` says so.
+**What stays.** If the cancellation comes before the failure of an earlier bank debit, it is still taken for a relabelling. One of the two payments then stays pending, and a `contradiction` says so (`soDoesOneWhoseCancellationOvertakesItsDebit`). There was no time to try a fix.

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.healing.FakeProcessor;
 
@@ -114,6 +115,17 @@ class StripeNamesTest extends StripeScript {
             assertThat(rig.state("new-" + seed)).as("seed %d", seed).isEqualTo(paid ? "succeeded 8000" : "failed 0");
         }
         assertThat(rig.exceptions()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cancellation gives the charge its first name", withExceptions = AssertionError.class)
+    void soDoesOneWhoseCancellationOvertakesItsDebit() {
+        rig.pay("new", 10_000);
+        Sale sale = sale().submitDebit().bounce();
+        sale.intent.setMetadata(Map.of("payledger_key", "new"));
+        sale.cancel();
+        rig.send(rig.account.take().reversed());
+        expect("failed 0");
     }
 
     @ParameterizedTest
