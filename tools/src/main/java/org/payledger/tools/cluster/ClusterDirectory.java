@@ -128,8 +128,6 @@ public record ClusterDirectory(Path root) {
             for (int shard = 0; shard < map.placements().size(); shard++)
                 draft.found(map, shard, seed);
             Disk.syncTree(draft.root);
-            // An earlier cluster may have left its map here.
-            Files.deleteIfExists(root.resolve(OperatorsMap.FILE_NAME));
             adopt(draft);
         } finally {
             Disk.deleteTree(draft.root);
@@ -143,11 +141,12 @@ public record ClusterDirectory(Path root) {
 
     /**
      * Moves a draft's files here. The first node's directory goes first: no rename replaces a directory that holds something, so
-     * of two commands that write here at once, one alone gets any further.
+     * of two commands that write here at once, one alone gets any further. It replaces any map that an earlier cluster has left.
      */
     private void adopt(ClusterDirectory draft) throws IOException {
         for (Path file : Disk.list(draft.root)) {
-            if (Files.exists(root.resolve(file.getFileName())) && nodes().isEmpty())
+            if (!file.endsWith(OperatorsMap.FILE_NAME) && Files.exists(root.resolve(file.getFileName()))
+                    && nodes().isEmpty())
                 throw new CommandFailure(root + " already has a file named " + file.getFileName());
         }
         try {
@@ -157,6 +156,7 @@ public record ClusterDirectory(Path root) {
             throw new CommandFailure(
                     "another command has meanwhile written a cluster in " + root + ", and this one wrote nothing");
         }
+        Files.deleteIfExists(root.resolve(OperatorsMap.FILE_NAME));
         for (Path file : Disk.list(draft.root))
             Files.move(file, root.resolve(file.getFileName()));
     }

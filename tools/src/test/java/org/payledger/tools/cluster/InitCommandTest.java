@@ -49,6 +49,7 @@ class InitCommandTest {
                     Files.writeString(into.resolve("state"), "");
                 })).hasMessageContaining("another command has meanwhile written a cluster");
         assertThat(cluster.access().urls()).hasSize(3);
+        assertThat(Maps.read(dir.resolve(OperatorsMap.FILE_NAME)).members()).hasSize(3);
         assertThat(dir).isDirectoryNotContaining("glob:**/.draft*");
     }
 
