@@ -33,7 +33,7 @@ final class Leaps {
     private final NavigableMap<Long, Long> totals = new TreeMap<>();
     /** Behind most clocks. Such a lag proves real if ledger time catches up. */
     private final Lags lags;
-    /** Behind the later half of the clocks. That may be one wrong clock, so it excuses a hold only while it lasts. */
+    /** Behind the later half of the clocks. That may be one wrong clock, so it excuses a hold only while it lasts, or once it has proved right. */
     private final Lags ties;
     private long dateMicros;
     private boolean dateIgnored;
@@ -81,7 +81,9 @@ final class Leaps {
         long seen = header.ageing.seenUntil(stopwatch);
         if (runsSlowAt(time)) slowing.add(Math.max(0, header.clock + seen - time));
         lags.note(time, lagBehindClocks(time));
-        ties.note(time, lagBehindLaterHalf(time));
+        long tie = lagBehindLaterHalf(time);
+        // A tie that ends in a stop is dated before the leap, which would otherwise seem to prove it right.
+        ties.note(header.ageing.watchedUntil(stopwatch) || tie >= ties.at(time) ? time : time - 1, tie);
     }
 
     /** Called before another shard's time carries the clock forward. */
@@ -111,7 +113,7 @@ final class Leaps {
 
     /** Whether the date has reached a deadline that was set in ledger time, which may have lagged even then. */
     boolean dateHasReached(long deadline, long setAt) {
-        return deadline + Math.max(lagThatProvedReal(setAt), tieThatHasLasted(setAt)) <= latestDate();
+        return deadline + Math.max(lagThatProvedReal(setAt), tieThatStands(setAt)) <= latestDate();
     }
 
     /** The latest that the date may be, by the clocks. */
@@ -164,9 +166,19 @@ final class Leaps {
         return tiedMicros == 0 || time < Ageing.BEFORE_ANY_LEDGER ? 0 : Math.max(0, dateMicros + tiedMicros - time);
     }
 
-    private long tieThatHasLasted(long since) {
-        long lag = Math.min(ties.at(since), lagBehindLaterHalf(header.clock));
-        return lag == 0 ? 0 : ties.after(since).values().stream().reduce(lag, Math::min);
+    /** The tie at a time, less what has since gone in any other way than by ledger time leaping to the later clocks. */
+    private long tieThatStands(long since) {
+        long lag = ties.at(since);
+        if (lag == 0) return 0;
+        long before = lag;
+        long proved = 0;
+        for (Map.Entry<Long, Long> later : ties.after(since).entrySet()) {
+            long leap = microsUpTo(later.getKey()) - microsUpTo(Math.max(since, later.getKey() - 2 * TOLERANCE_MICROS));
+            if (Math.abs(before - later.getValue() - leap) <= 2 * TOLERANCE_MICROS) proved += leap;
+            before = later.getValue();
+            lag = Math.min(lag, before + proved);
+        }
+        return Math.min(lag, lagBehindLaterHalf(header.clock) + proved);
     }
 
     private void note(long from, long to, long beyondMicros) {

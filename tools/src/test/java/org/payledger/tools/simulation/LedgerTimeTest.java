@@ -171,6 +171,28 @@ final class LedgerTimeTest {
                 .hasMessage("the clocks have jumped past the hold's expiry time");
     }
 
+    /** Ledger time has run slow by 6 s, and so the hold's expiry time is as much too early. */
+    @Test
+    void aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight() {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(Duration.ofHours(-1));
+        cluster.ids().forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        openAccounts(cluster);
+        assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofMinutes(7));
+        Order timely = captureOf(cluster, "timely", 30);
+        Order late = captureOf(cluster, "late", 30);
+        long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(30).toNanos();
+        cluster.start(2);
+        cluster.scheduler.runFor(Duration.ofSeconds(27));
+        assertApplied(cluster, "capture", timely);
+        cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
+        Outcome<Recorded> outcome = call(cluster, gateway -> gateway.submit("late capture", late));
+        assertThat(outcome).isInstanceOf(Outcome.Refused.class);
+    }
+
     /** The read waits through the outage, and so is there before the janitor's first entry. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
