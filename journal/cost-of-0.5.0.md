@@ -39,3 +39,11 @@ All of these were then measured against 0.4.0 with `payledger bench --rate 25000
 | With them all (d7ac379e) | 315.6, 305.6, 304.4 | 8.7, 7.6, 6.9 | 54.5, 17.3, 17.9 |
 
 The median CPU rose by 6%, and the median latency by 2.5 ms.
+
+The fixes after that touch a payment's path only lightly: each entry reads the clocks once more and looks at the store's backlog, and heartbeats carry what replicas know of each other's logs. They were measured together
+with the same command. Three of the six runs shared their host's cores with other work, and are marked with a star. The quiet ones show no change.
+
+| Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Before them (d7ac379e) | 205.4\*, 304.8, 302.7 | 3,365\*, 7.1, 7.4 | 4,997\*, 17.7, 22.6 |
+| With them (985bd03d) | 310.1\*, 305.1, 262.6\* | 8.5\*, 7.0, 13.5\* | 45.6\*, 16.5, 102.3\* |
