@@ -40,7 +40,8 @@ All of these were then measured against 0.4.0 with `payledger bench --rate 25000
 
 The median CPU rose by 6%, and the median latency by 2.5 ms.
 
-The fixes after that touch a payment's path only lightly: each entry reads the clocks once more and looks at the store's backlog, and heartbeats carry what replicas know of each other's logs. They were measured together
+The fixes after that touch a payment's path only lightly: each entry reads the clocks once more and looks at the store's backlog, and heartbeats carry what replicas know of each other's logs.
+The limit on resident refunds starts to cost only after millions of payments, which these runs do not reach. They were measured together
 with the same command. Three of the six runs shared their host's cores with other work, and are marked with a star. The quiet ones show no change.
 
 | Version | Server CPU for a payment, µs | p50, ms | p99, ms |

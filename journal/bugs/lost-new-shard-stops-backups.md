@@ -9,6 +9,9 @@
 **Fix.** After three failed attempts it leaves out the last shards, if they have never been handed a slot. The proof is a snapshot after the copy, since a shard records where slots go before they arrive.
 The restore starts those shards empty, so that a move which had begun can end.
 
+**What stays.** The tester of this fix, a model, lost the shard in the tenth of a second after its first slot had left. `status` then still shows it with none, but a snapshot needs it, so `backup` exits 3.
+The shard may have served that slot, so it counts as a lost shard like any other. No fix was tried.
+
 **Test.** `BackupTest.norDoesOneThatIsLostAsItsFirstSlotsAreAboutToLeave`.
 
 **Cost.** Only this release can restore such a backup.
