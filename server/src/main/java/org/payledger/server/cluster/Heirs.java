@@ -36,9 +36,13 @@ record Heirs(ClusterContext node) implements Tails {
             return completedFuture(true);
         var knows = new CompletableFuture<Boolean>();
         CompletableFuture.allOf(map.members().stream().map(Member::id).filter(other -> !RollCall.mayPassBy(map, other))
-                .map(other -> node.gossip().catchUpWith(other).thenRun(() -> {
-                    if (!RollCall.mayPassBy(node.map(), other)) knows.complete(true);
-                })).toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> knows.complete(false));
+                .map(other -> node.gossip().askReport(other)
+                        .thenCompose(report -> report.filter(NodeReport::remembersRollCalls).isEmpty()
+                                ? Chore.DONE
+                                : node.gossip().catchUpWith(other).thenRun(() -> {
+                                    if (!RollCall.mayPassBy(node.map(), other)) knows.complete(true);
+                                })))
+                .toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> knows.complete(false));
         return knows;
     }
 

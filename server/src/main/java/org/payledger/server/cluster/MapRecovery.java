@@ -76,7 +76,9 @@ public final class MapRecovery {
                     .filter(NodeReport.Replica::leads).map(NodeReport.Replica::shard).collect(Collectors.toSet());
             // Those shards may have been founded without this node's knowledge, but not without that of one that is staying.
             List<NodeReport> staying = reports.stream()
-                    .filter(report -> !unheard.isEmpty() && !RollCall.mayPassBy(map, report.node())).toList();
+                    .filter(report -> !unheard.isEmpty() && !RollCall.mayPassBy(map, report.node())
+                            && report.remembersRollCalls())
+                    .toList();
             awaited = Stream.concat(others.stream().filter(shard -> !led.contains(shard)),
                     staying.isEmpty() ? unheard.stream() : Stream.empty()).toList();
             if (!awaited.isEmpty()) return DONE;

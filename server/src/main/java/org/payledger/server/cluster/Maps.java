@@ -39,6 +39,7 @@ public final class Maps {
     private volatile int readAfter;
     private volatile int recoveredAfter;
     private volatile boolean forgotten;
+    private volatile boolean whole;
 
     public Maps(ClusterMap first) {
         current = new AtomicReference<>(first);
@@ -57,6 +58,7 @@ public final class Maps {
                 if (!ClusterVersions.THIS_RELEASE.includes(saved.clusterVersion()))
                     throw new IOException(ClusterVersions.THIS_RELEASE.refusalOf(saved.clusterVersion()));
                 maps.offer(saved);
+                maps.whole = !Files.exists(directory.mapInDoubt());
             } catch (UnknownFormat later) {
                 throw new IOException("the cluster was finalized at a later version, and this release supports "
                         + ClusterVersions.THIS_RELEASE + ": run a later release on this node", later);
@@ -169,7 +171,16 @@ public final class Maps {
             registeredVersion.accumulateAndGet(map.version(), Math::max);
         }
         readAfter = forcedQuorums.getAsInt();
+        if (!isRegisterOverruled()) whole = true;
         return current();
+    }
+
+    /**
+     * Whether this node knows all that it has ever been told. One that has started without a saved map does so only once it has
+     * read the register, since its peers' maps may be old.
+     */
+    boolean isWhole() {
+        return whole;
     }
 
     /** Says which node this is. It takes no map in which that node is missing or is another. */

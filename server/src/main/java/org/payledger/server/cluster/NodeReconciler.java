@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.allOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.payledger.server.cluster.Chore.DONE;
 
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.payledger.runtime.Loop.Workers;
 import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.host.Hosts;
 import org.payledger.server.host.ShardHost;
+import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,10 +43,12 @@ public final class NodeReconciler {
     private final Chore following;
     private final Chore sweeping;
     private final Chore saving;
+    private final Chore recalling;
     private final long startedNanos;
     private volatile boolean everCaughtUp;
     private long followedVersion;
     private volatile long savedVersion;
+    private volatile boolean savedWhole;
     private volatile boolean listening;
     /** Whether the replicas on the disk have been listed. */
     private boolean listed;
@@ -62,6 +66,8 @@ public final class NodeReconciler {
         sweeping = new Chore(loop, "delete the replicas that have moved", PERIOD, this::sweep);
         following = new Chore(loop, "follow the cluster map", PERIOD, this::follow);
         saving = new Chore(loop, "save the cluster map", PERIOD, this::save);
+        recalling = new Chore(loop, "read the cluster map", PERIOD,
+                () -> node.maps().isWhole() ? DONE : node.register().read().exceptionally(_ -> null));
     }
 
     /** Says that the node now takes callers. */
@@ -72,6 +78,11 @@ public final class NodeReconciler {
     /** The version of the map that this process last saved. */
     public long savedVersion() {
         return savedVersion;
+    }
+
+    /** The same, or 0 while that map is not {@linkplain Maps#isWhole whole}. */
+    public long vouchedVersion() {
+        return savedWhole ? savedVersion : 0;
     }
 
     /** Sentences for an operator. */
@@ -115,6 +126,7 @@ public final class NodeReconciler {
         following.close();
         sweeping.close();
         saving.close();
+        recalling.close();
         tended.values().forEach(shard -> shard.chore().close());
         return allOf(tended.values().stream().map(shard -> shard.reconciler().resign())
                 .toArray(CompletableFuture<?>[]::new));
@@ -158,12 +170,18 @@ public final class NodeReconciler {
     }
 
     private CompletableFuture<?> save() {
+        boolean whole = node.maps().isWhole();
         ClusterMap map = node.map();
-        if (map.version() == savedVersion) return DONE;
+        if (map.version() == savedVersion && whole == savedWhole) return DONE;
         return loop.offload(Workers.BACKGROUND, () -> {
+            if (!whole) Disk.replace(directory.mapInDoubt(), new byte[0]);
             Maps.save(directory, map);
+            if (whole) Files.deleteIfExists(directory.mapInDoubt());
             return map.version();
-        }).thenAccept(version -> savedVersion = version);
+        }).thenAccept(version -> {
+            savedVersion = version;
+            savedWhole = whole;
+        });
     }
 
     private void openReplicas(ClusterMap map) {

@@ -14,7 +14,7 @@ import org.payledger.server.host.ClusterVersions;
  *
  * @param problems sentences for an operator, about work that is not one replica's
  * @param keys null from a release that does not say, as is all that follows
- * @param savedMapVersion of the map that is on its disk
+ * @param savedMapVersion of the map that is on its disk, or 0 if that may lack something which the node once knew
  * @param knownMapVersion see {@link RollCall#knownVersion}
  * @param replicaRoom see {@link HeapRoom}
  */
@@ -41,6 +41,11 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
     public NodeReport withRootRevocation(boolean saved) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, problems, new SavedKeys(saved), savedMapVersion, knownMapVersion, origin, replicaRoom);
+    }
+
+    /** Whether it still knows what each {@link RollCall} told it. */
+    boolean remembersRollCalls() {
+        return savedMapVersion == null || savedMapVersion > 0;
     }
 
     boolean isConverted() {

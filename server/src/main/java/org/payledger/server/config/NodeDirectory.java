@@ -71,6 +71,11 @@ public record NodeDirectory(Path root) {
         return data().resolve("finalized");
     }
 
+    /** It exists while the saved map may lack something that this node once knew. */
+    public Path mapInDoubt() {
+        return data().resolve("map-in-doubt");
+    }
+
     public Path apiKeys() {
         return data().resolve("api-keys");
     }

@@ -161,7 +161,7 @@ public final class Node {
                 Stream.of(reconciler.problems(), rollCall.problems(), tails.problems(), recovery.problems())
                         .flatMap(List::stream)
                         .toList(),
-                reconciler.savedVersion(), rollCall.knownVersion(), upgrade.isConverted());
+                reconciler.vouchedVersion(), rollCall.knownVersion(), upgrade.isConverted());
     }
 
     /** A new gateway, which only that loop may use. */

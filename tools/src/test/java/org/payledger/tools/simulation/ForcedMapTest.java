@@ -268,6 +268,22 @@ final class ForcedMapTest {
         }
     }
 
+    /** They learn the survivor's map, and may even restart with it. */
+    @Test
+    void nodesOnEmptyDisksDoNotVouchThatAShardWasNeverFounded() {
+        forceADrainedNode(true, script -> {
+            List<Integer> sound = script.cluster.map().holdersOf(1);
+            int[] emptied = IntStream.of(0, 1, 3, 4, 5).filter(id -> !sound.contains(id)).toArray();
+            IntStream.of(emptied).forEach(script.cluster::erase);
+            script.start(emptied);
+            script.forceWithMap(2, 0);
+            script.kill(emptied);
+            script.start(emptied);
+            script.runFor(10);
+            script.kill(emptied);
+        });
+    }
+
     private static void forceADrainedNode(boolean commandInterrupted, Consumer<Script> order) {
         try (var script = new Script(1)) {
             openAccounts(script);
