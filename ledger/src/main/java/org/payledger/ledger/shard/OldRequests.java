@@ -34,12 +34,14 @@ record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
         Set<Long> undecided = undecidedAmounts(payment, state.attempts(), refunds);
         Set<String> waiting = PaymentViews.of(binding, parts).lines().stream().filter(PaymentView.Line::isWaiting)
                 .map(line -> line.fact().id()).collect(Collectors.toSet());
-        List<Long> counted = new ArrayList<>();
+        Set<String> named = new HashSet<>();
+        List<Long> unnamed = new ArrayList<>();
         for (Refund refund : refunds) {
             if (refund.asked() == 0) continue;
             boolean doubtful = binding.charge() != null && waiting.contains(refund.id())
                     && undecided.contains(refund.asked()) && refund.attempts().stream().noneMatch(binding::counts);
-            if (doubtful) counted.add(refund.asked());
+            if (doubtful && refund.isReported()) named.add(refund.id());
+            else if (doubtful && refund.request() == PaymentPart.Request.MADE_UP) unnamed.add(refund.asked());
             anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the recorded refund " + refund.id()
                     + " counts, but may have failed with an earlier charge or only released it;"
                     + " it is right if the processor paid it out"), doubtful);
@@ -49,7 +51,8 @@ record OldRequests(Store store, PaymentRows rows, Anomalies anomalies) {
                 continue;
             anomalies.state(payment, new Matter(Anomaly.Kind.CONTRADICTION, "the refund " + refund.id()
                     + " of a charge that failed counts for nothing; that is right unless the processor paid it out"),
-                    !refund.tries().cancelled() && !counted.remove(Long.valueOf(refund.noticed())));
+                    !refund.tries().cancelled() && !named.contains(refund.id()) && !named.contains(refund.alias().id())
+                            && !(refund.asked() == 0 && unnamed.remove(Long.valueOf(refund.noticed()))));
         }
     }
 

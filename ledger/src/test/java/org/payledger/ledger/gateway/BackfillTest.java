@@ -149,6 +149,14 @@ final class BackfillTest extends LedgerScript {
         assertThat(ledger.open()).hasSize(exceptions);
     }
 
+    @Test
+    void eachDoubtfulRefundIsNamedOnce() {
+        OneShard ledger = across("ask id=y amount=300; process charge=c; unrefund charge=c id=x amount=300;"
+                + " unrefund charge=c id=y amount=300; fail charge=c; succeed charge=d", null);
+        assertThat(ledger.open()).extracting(listed -> listed.anomaly().detail().split(" counts| of", 2)[0])
+                .containsExactlyInAnyOrder("the recorded refund y", "the refund x");
+    }
+
     /** Stripe has paid a refund out of the first charge. */
     @Test
     @ExpectedToFail(value = "only the charge's file knows of it", withExceptions = AssertionError.class)
