@@ -89,7 +89,7 @@ final class ForcedQuorumTest {
     /** Under the old rules, the chosen seeds began a needless mending, and cost an account its definition. */
     @Test
     void aPausedNodeDoesNoHarmAtVersion4() {
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1989, 8_025_887)),
+        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1989, 8_018_187, 8_025_887)),
                 seed -> new LossStory(seed, seed % 4 == 3).atVersion4().withPausedNode().withFinalizingOrders());
     }
 
