@@ -48,3 +48,10 @@ with the same command. Three of the six runs shared their host's cores with othe
 |---|---|---|---|
 | Before them (d7ac379e) | 205.4\*, 304.8, 302.7 | 3,365\*, 7.1, 7.4 | 4,997\*, 17.7, 22.6 |
 | With them (985bd03d) | 310.1\*, 305.1, 262.6\* | 8.5\*, 7.0, 13.5\* | 45.6\*, 16.5, 102.3\* |
+
+One more fix lets a leader stop waiting for a follower that it knows to be silent. The ranges overlap, so it shows no change either.
+
+| Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Before it (985bd03d) | 297.7, 301.3, 309.7 | 11.1, 8.0, 8.7 | 47.9, 19.0, 19.0 |
+| With it (67189354) | 293.5, 312.1, 309.0 | 12.4, 8.6, 8.1 | 26.9, 21.1, 19.9 |
