@@ -1,8 +1,13 @@
 package org.payledger.ledger.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 /**
  * Shards lose the ends of their logs. Afterwards every account must again be what the surviving entries say, and no key
@@ -10,11 +15,12 @@ import org.junit.jupiter.api.Test;
  */
 final class ForcedQuorumTest {
     private static final long SEEDS = Long.getLong("simulation.seeds", 3000) / 10;
+    private static final long FIRST = Long.getLong("simulation.seed", 0);
 
     @Test
     void accountsAreMended() {
         // In the last three, an account's creation is lost while its slot moves.
-        play(LongStream.concat(LongStream.range(0, SEEDS), LongStream.of(18_389, 18_539, 24_863)),
+        play(LongStream.concat(seeds(SEEDS), LongStream.of(18_389, 18_539, 24_863)),
                 seed -> new LossStory(seed, false));
     }
 
@@ -22,7 +28,7 @@ final class ForcedQuorumTest {
     void slotsThatMovedManyTimesInTheLostTimeGetOneOwner() {
         // The chosen seeds have a late grant, a frozen part with rights, a loss in doubt, debt on a former home, and a
         // move that is resumed during another shard's walk.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2),
+        play(LongStream.concat(seeds(SEEDS / 2),
                 LongStream.of(22_898, 32_889, 43_336, 2077, 13_669, 22_169, 8_017_347)),
                 seed -> new LossStory(seed, true));
     }
@@ -30,34 +36,34 @@ final class ForcedQuorumTest {
     @Test
     void whatAPausedNodeLearnedBeforeTheLossDoesNoHarmAfterTheMending() {
         // In the last two, a second loss takes a fence away.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(543, 967)),
+        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(543, 967)),
                 seed -> new LossStory(seed, seed % 4 == 3).withPausedNode());
     }
 
     @Test
     void lostMovesOfTheReleaseBeforeAreMendedOrNamed() {
         // The chosen seeds have a source that is still leaving, a move that gives way, a second loss, and a redone move.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1060, 3481, 2168, 25_744)),
+        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(1060, 3481, 2168, 25_744)),
                 seed -> new LossStory(seed, false).withOldMoves());
     }
 
     @Test
     void aDeposedLeadersLastEntryHidesNoMoveOfTheReleaseBefore() {
         // In the last, a shard outside a circle of owners sends the slots into it again.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(351)),
+        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(351)),
                 seed -> new LossStory(seed, false).withOldMoves().withDeposedLeaders());
     }
 
     @Test
     void aDeposedLeaderMaySurvive() {
         // In the last, a key that it paid has another claim on a shard that its slot returns to.
-        play(LongStream.concat(LongStream.range(0, SEEDS), LongStream.of(751)),
+        play(LongStream.concat(seeds(SEEDS), LongStream.of(751)),
                 seed -> new LossStory(seed, seed % 4 == 3).withDeposedLeaders());
     }
 
     @Test
     void aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted() {
-        play(LongStream.range(0, SEEDS / 2), seed -> {
+        play(seeds(SEEDS / 2), seed -> {
             LossStory story = new LossStory(seed, seed % 4 == 3).withDeposedLeaders().withCheckedTails();
             return seed % 3 == 0 ? story.atVersion4() : story;
         });
@@ -66,13 +72,13 @@ final class ForcedQuorumTest {
     @Test
     void theLostReplicasClocksMayHaveBeenAhead() {
         // In the last, a search goes on across a further loss, which has taken the record of where the loss began.
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(8_001_595)),
+        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(8_001_595)),
                 seed -> new LossStory(seed, seed % 4 == 3).withPausedNode().withClocksAhead().withDeposedLeaders());
     }
 
     @Test
     void aBackupCarriesTheMending() {
-        play(LongStream.range(0, SEEDS / 2), seed -> {
+        play(seeds(SEEDS / 2), seed -> {
             LossStory story = new LossStory(seed, seed % 4 == 3).withRestores();
             return seed % 3 == 0 ? story.atVersion4() : story.withDeposedLeaders();
         });
@@ -80,7 +86,7 @@ final class ForcedQuorumTest {
 
     @Test
     void aClusterAtVersion4IsMended() {
-        play(LongStream.range(0, SEEDS), seed -> {
+        play(seeds(SEEDS), seed -> {
             LossStory story = new LossStory(seed, seed % 4 == 3).atVersion4();
             return seed % 2 == 0 ? story.withDeposedLeaders() : story.withPausedNode();
         });
@@ -89,17 +95,24 @@ final class ForcedQuorumTest {
     /** Under the old rules, the chosen seeds began a needless mending, and cost an account its definition. */
     @Test
     void aPausedNodeDoesNoHarmAtVersion4() {
-        play(LongStream.concat(LongStream.range(0, SEEDS / 2), LongStream.of(1989, 8_018_187, 8_025_887)),
+        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(1989, 8_018_187, 8_025_887)),
                 seed -> new LossStory(seed, seed % 4 == 3).atVersion4().withPausedNode().withFinalizingOrders());
     }
 
+    private static LongStream seeds(long count) {
+        return LongStream.range(FIRST, FIRST + count);
+    }
+
+    /** A failure does not stop the other seeds, so that a long run names them all. */
     private static void play(LongStream seeds, LongFunction<LossStory> story) {
-        seeds.parallel().forEach(seed -> {
+        List<Executable> outcomes = seeds.parallel().<Executable>mapToObj(seed -> {
             try {
                 story.apply(seed).run();
+                return () -> {};
             } catch (RuntimeException | AssertionError failure) {
-                throw new AssertionError("seed " + seed, failure);
+                return () -> fail("seed " + seed, failure);
             }
-        });
+        }).toList();
+        assertAll(outcomes);
     }
 }
