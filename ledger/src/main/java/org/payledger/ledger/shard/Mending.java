@@ -86,6 +86,9 @@ final class Mending {
                 ties.add(new Reply.Ties.Tie(id, territory.shard));
             } else if (home.links() > 0 && book.link(book.get(id), other) != null) {
                 ties.add(new Reply.Ties.Tie(id, other));
+            } else if (other == territory.shard && home.links() > 0 && home.home().openingBalance() > 0) {
+                // It may have come back without its opening, and the shards that it was on may have lost their parts too.
+                ties.add(new Reply.Ties.Tie(id, book.links(book.get(id)).getFirst().shard()));
             }
         }
         return new Reply.Ties(ties, page.next());
