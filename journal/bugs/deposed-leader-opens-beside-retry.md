@@ -19,7 +19,7 @@ Only later shards are asked, so shards that are forced together do not wait for 
 `ForcedQuorumTest.aSurvivorKeepsAllOfItsLastEntriesThatWereCommitted` tries it on random stories.
 
 **Cost.** Nothing on a payment's path, or in a cluster that never grew. Otherwise the order may wait for the later shards' leaders, and for a search of their results since the survivor's log ended.
-A committed entry is cut in three rare cases, where the survivor has missed a whole move and the evidence is gone: the new shard was forced too, the key has expired, or the slot has since come back, which a growth does not do.
+At first it [cut some committed entries too](tail-check-cuts-committed-entry.md).
 
 **What failed.** A survivor that was leaving at first asked every later shard, founded or not, since it is not told of foundings. A tester, a model, showed that the last copy of shard 0 then waited for a shard that only
 shard 0 could found. The survivor now takes the map of a node that was staying, and asks the shards that are founded in it (`ForcedMapTest.aLeavingSurvivorsLastEntriesWaitForNoShardThatWasNeverFounded`). If no such node runs, it still waits.

@@ -9,8 +9,11 @@ public sealed interface Deed {
     /** The slot that keeps the request from being done again. */
     int slot();
 
+    /** When the key was claimed, or the account opened. */
+    long time();
+
     /** An order that came with its claim. */
-    record Keyed(KeyHash key, long claimTime, Order order) implements Deed {
+    record Keyed(KeyHash key, long time, Order order) implements Deed {
         @Override
         public int slot() {
             return key.slot();

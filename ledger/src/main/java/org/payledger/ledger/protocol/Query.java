@@ -25,9 +25,21 @@ public sealed interface Query {
         };
     }
 
-    /** With {@code asOf} 0, the account as it is now. */
+    /** Asks for a row that the shard keeps, though it may not answer for the slot. Release 0.4.0 passes over it. */
+    record Anyway() {}
+
+    /**
+     * With {@code asOf} 0, the account as it is now.
+     *
+     * @param anyway if set, a shard that has given the slot away shows the home that it had
+     */
     @Tag(1)
-    record HomeOf(String account, long asOf) implements Query {}
+    record HomeOf(String account, long asOf,
+            @Since(value = 5, ignorable = true) @Nullable Anyway anyway) implements Query {
+        public HomeOf(String account, long asOf) {
+            this(account, asOf, null);
+        }
+    }
 
     @Tag(2)
     record PartOf(String account) implements Query {}
@@ -89,9 +101,18 @@ public sealed interface Query {
         public record Rest(long afterPosition, long afterTime, int limit) {}
     }
 
-    /** What came of a key: asked like {@link Command.DeliverByKey}. */
+    /**
+     * What came of a key: asked like {@link Command.DeliverByKey}.
+     *
+     * @param anyway if set, the shard shows the claim that it has, though it is in doubt or has given the slot away
+     */
     @Tag(9)
-    record FindKey(KeyHash key, long claimTime) implements Query {}
+    record FindKey(KeyHash key, long claimTime,
+            @Since(value = 5, ignorable = true) @Nullable Anyway anyway) implements Query {
+        public FindKey(KeyHash key, long claimTime) {
+            this(key, claimTime, null);
+        }
+    }
 
     /** The claim of the key that has this {@link KeyHash#prefix}. */
     @Tag(120)

@@ -13,6 +13,7 @@ import org.payledger.ledger.protocol.Aid;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.KeyedCommand;
+import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /** The two steps of a keyed request, and the look-up of what came of one. */
@@ -212,9 +213,14 @@ final class KeyedOrders {
     }
 
     /** Like {@link #find}, for a query. */
-    Reply lookUp(KeyHash key, long knownClaimTime) {
-        boolean isDoubted = knownClaimTime == 0 && lost.inDoubt() && territory.owns(key.slot());
-        return isDoubted ? lost.doubts() : find(key, knownClaimTime);
+    Reply lookUp(Query.FindKey query) {
+        KeyHash key = query.key();
+        if (query.anyway() != null) {
+            Claim claim = keys.claim(RowKeys.key(key));
+            return claim == null ? Reply.ABSENT : new Reply.Claimed(claim.shard(), claim.time(), false);
+        }
+        boolean isDoubted = query.claimTime() == 0 && lost.inDoubt() && territory.owns(key.slot());
+        return isDoubted ? lost.doubts() : find(key, query.claimTime());
     }
 
     /** With claim time 0, this is the key's shard, and the reply may name the shard to ask next. */

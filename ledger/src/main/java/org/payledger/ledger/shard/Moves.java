@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Counters;
@@ -197,6 +198,15 @@ final class Moves {
                 cursor.length == 0 ? RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.slot(move.from())) : cursor,
                 key -> Arrays.compareUnsigned(key, end) < 0, ROWS_PER_STEP);
         return new Reply.Parcels(page.map(Rows.Row::value), page.next());
+    }
+
+    /** An account's home as this shard has it, or as it gave it away. */
+    Reply lastHome(String id) {
+        Account account = book.find(id);
+        Parcel home = account != null && account.isHome()
+                ? new Parcel.OfHome(id, account.kind, account.currency, account.home(), List.of())
+                : packed.get(RowKeys.concat(RowKeys.FORMER_HOMES, RowKeys.account(SlotMap.slotOf(id), id)));
+        return home == null ? Reply.ABSENT : new Reply.Parcels(List.of(home), RowKeys.FIRST);
     }
 
     private boolean hasEnded(Move move) {

@@ -460,16 +460,17 @@ public final class Shard {
 
     private Reply answer(Query query) {
         return switch (query) {
-            case Query.HomeOf(String id, long asOf) -> asOf == 0
-                    ? territory.asHome(id, () -> accounts.home(id, 0))
-                    : asSoundHome(SlotMap.slotOf(id), () -> accounts.home(id, asOf));
+            case Query.HomeOf(String id, long asOf, var anyway) when asOf == 0 ->
+                anyway != null ? moves.lastHome(id) : territory.asHome(id, () -> accounts.home(id, 0));
+            case Query.HomeOf(String id, long asOf, _) ->
+                asSoundHome(SlotMap.slotOf(id), () -> accounts.home(id, asOf));
             case Query.PartOf(String id) -> spans.part(id);
             case Query.OutlineOf(String id) -> asSoundHome(SlotMap.slotOf(id), () -> accounts.outline(id));
             case Query.SharesOf(List<String> ids) -> spans.shares(ids);
             case Query.Find(TransactionId id) ->
                 journal.has(id) ? new Reply.Located(id.position(), true) : Reply.ABSENT;
             case Query.FindSmall find -> payments.findSmall(find);
-            case Query.FindKey(KeyHash key, long claimTime) -> keyed.lookUp(key, claimTime);
+            case Query.FindKey find -> keyed.lookUp(find);
             case Query.ClaimOf(long keyPrefix) -> keyed.claimOf(keyPrefix);
             case Query.BalanceAt balance -> accounts.balanceAt(balance);
             case Query.Homes homes -> asSoundHome(homes.slot(), () -> accounts.homes(homes));

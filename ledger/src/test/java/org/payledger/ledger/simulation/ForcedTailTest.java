@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Move;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.RuleVersion;
 
 /** The survivor's log ends with a request that took one step, and the lost replicas went on to give slots away. */
@@ -49,20 +52,61 @@ final class ForcedTailTest extends ForcedLedger {
     @ParameterizedTest
     @EnumSource(names = {"V0_4", "V0_5"})
     void whatTheOthersHadCommittedIsKeptThoughItsSlotsHaveMoved(RuleVersion version) {
-        open(version);
-        applied(key("first"), deposit);
-        int known = loser.entries();
-        TransactionId paid = applied(key, deposit);
-        world.await(gateway.createAccount(bob));
-        surviving = loser.entries();
-        IntStream.of(slot(), SlotMap.slotOf(shop), SlotMap.slotOf(bob.id())).forEach(slot -> move(slot, THIRD));
-        loser.loseAllBut(surviving);
-        world.checkTail(LOSER, known);
+        keepACommittedTail(version, () -> {});
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void alsoIfTheirNewShardWasForcedToo(RuleVersion version) {
+        keepACommittedTail(version, () -> world.shards.get(THIRD).force());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void orTheyHaveComeBack(RuleVersion version) {
+        keepACommittedTail(version, () -> tailsSlots().forEach(slot -> move(slot, LOSER)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orOneIsBetweenTwoOtherShards(boolean isTheAccounts) {
+        keepACommittedTail(RuleVersion.LATEST, () -> {
+            handOver(isTheAccounts ? SlotMap.slotOf(bob.id()) : slot());
+            world.shards.get(SURVIVOR).force();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orTheKeyHasExpired(boolean isUsedAgain) {
+        int known = commitATailAndMoveItsSlots(RuleVersion.LATEST);
+        letKeysExpire();
+        if (isUsedAgain) world.await(world.newGateway().submit(key, deposit));
+        forceAndKeepAllAfter(known);
+        assertThat(balance(shop)).isEqualTo(isUsedAgain ? 15 : 10);
+    }
+
+    @Test
+    void whatWasNeverCommittedIsCutThoughItsSlotIsBetweenTwoOtherShards() {
+        deposeAndMoveKey(RuleVersion.LATEST);
+        handOver(slot());
+        world.checkTail(LOSER, surviving);
         assertThat(loser.entries()).isEqualTo(surviving);
+    }
+
+    @Test
+    void orThoughItsRetrysKeyHasExpired() {
+        logBesideAnExpiredRetry(RuleVersion.LATEST);
+        world.checkTail(LOSER, surviving);
         mend();
-        assertThat(applied(key, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(10);
-        assertThat(balance(bob.id())).isEqualTo(50);
+    }
+
+    @Test
+    void theOrderIsRefusedIfThatRetryMayHaveLeftNoTrace() {
+        logBesideAnExpiredRetry(RuleVersion.V0_3);
+        assertThatThrownBy(() -> world.checkTail(LOSER, surviving)).isInstanceOf(Unavailable.class)
+                .hasMessageContaining("kept no trace of the key");
     }
 
     @Test
@@ -131,6 +175,65 @@ final class ForcedTailTest extends ForcedLedger {
         mend();
         applied(key, deposit);
         assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    private void keepACommittedTail(RuleVersion version, Runnable afterTheMoves) {
+        int known = commitATailAndMoveItsSlots(version);
+        TransactionId paid = applied(key, deposit);
+        afterTheMoves.run();
+        forceAndKeepAllAfter(known);
+        assertThat(applied(key, deposit)).isEqualTo(paid);
+        assertThat(balance(shop)).isEqualTo(10);
+    }
+
+    /** Returns how many entries the survivor knows to be committed. */
+    private int commitATailAndMoveItsSlots(RuleVersion version) {
+        open(version);
+        applied(key("first"), deposit);
+        int known = loser.entries();
+        applied(key, deposit);
+        world.await(gateway.createAccount(bob));
+        surviving = loser.entries();
+        tailsSlots().forEach(slot -> move(slot, THIRD));
+        return known;
+    }
+
+    private IntStream tailsSlots() {
+        return IntStream.of(slot(), SlotMap.slotOf(shop), SlotMap.slotOf(bob.id()));
+    }
+
+    private void forceAndKeepAllAfter(int known) {
+        loser.loseAllBut(surviving);
+        world.checkTail(LOSER, known);
+        assertThat(loser.entries()).isEqualTo(surviving);
+        mend();
+        mend();
+        assertThat(balance(bob.id())).isEqualTo(50);
+    }
+
+    /** The third shard stops serving a slot, which has yet to reach its next owner. */
+    private void handOver(int slot) {
+        Move move = ((Reply.Moving) world.send(THIRD, new Command.BeginMove(slot, slot + 1, SURVIVOR))).move();
+        world.send(THIRD, new Command.Pack(move, new byte[0]));
+    }
+
+    private void logBesideAnExpiredRetry(RuleVersion ofTheRetry) {
+        open(ofTheRetry);
+        applied(key("first"), deposit);
+        surviving = loser.entries();
+        SlotMap before = world.map;
+        int slot = SlotMap.slotOf(shop);
+        if (ofTheRetry == RuleVersion.V0_3) OldMover.move(world, slot, slot + 1, THIRD);
+        move(slot, THIRD);
+        world.await(world.newGateway().submit(key, deposit));
+        logOnDeposedLeader(before, null);
+        world.follow(RuleVersion.LATEST);
+        letKeysExpire();
+    }
+
+    private void letKeysExpire() {
+        world.pass(world.rules.keyLifeMicros() + SECOND);
+        world.send(THIRD, new Command.Tick());
     }
 
     private void deposeAndMoveKey(RuleVersion version) {

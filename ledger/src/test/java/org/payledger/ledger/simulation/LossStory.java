@@ -36,10 +36,8 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.Transaction;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
-import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
-import org.payledger.ledger.protocol.Tail;
 import org.payledger.ledger.shard.RuleVersion;
 
 /** One seed's trade, losses and mendings, and the checks of what they leave. */
@@ -65,7 +63,6 @@ final class LossStory {
     int moves;
     boolean deposing;
     boolean checkingTails;
-    boolean hasLost;
     boolean finalizing;
     boolean clocksAhead;
     boolean restoring;
@@ -331,30 +328,10 @@ final class LossStory {
         if (finalizing) world.scheduler.after(SECOND / 2, () -> world.follow(RuleVersion.LATEST));
     }
 
-    /** A committed entry must be kept, unless the evidence is lost too: on another shard, or with slots that came back. */
+    /** A committed entry must be kept. */
     void checkTail(int shard, int committed) {
-        SimulatedShard loser = world.shards.get(shard);
-        int known = Math.max(0, committed - random.nextInt(12));
-        Tail tail = loser.tailAfter(known);
-        try {
-            world.checkTail(shard, known);
-        } catch (Unavailable first) {
-            // An order asks again.
-            assertThat(first).hasMessage("the slot is moving between shards");
-            sweep(5);
-            world.checkTail(shard, known);
-        }
-        int kept = loser.entries();
-        if (!hasLost && kept < committed) {
-            // The first entry that was cut must have used a slot that has since been sent back.
-            List<Move> back = IntStream.range(0, shards).filter(other -> other != shard)
-                    .mapToObj(other -> (Reply.MoveHistory) world.ask(other, new Query.Moves()))
-                    .flatMap(history -> history.steps().stream()).map(Reply.MoveHistory.Step::move)
-                    .filter(move -> move.target() == shard && move.started() > tail.after()).toList();
-            assertThat(tail.entries().get(kept - known))
-                    .anyMatch(deed -> back.stream().anyMatch(move -> move.covers(deed.slot())));
-        }
-        hasLost = true;
+        world.checkTail(shard, Math.max(0, committed - random.nextInt(12)));
+        assertThat(world.shards.get(shard).entries()).isGreaterThanOrEqualTo(committed);
     }
 
     void trade(int steps) {

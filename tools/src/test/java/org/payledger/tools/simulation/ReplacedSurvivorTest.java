@@ -27,6 +27,8 @@ final class ReplacedSurvivorTest {
     private final String shop;
     private final OpenAccount opening;
     private final Pay payment;
+    /** Its key moves as well as its payer. */
+    private final Pay movingPayment;
     private final int survivor;
 
     ReplacedSurvivorTest() {
@@ -40,6 +42,7 @@ final class ReplacedSurvivorTest {
         shop = Script.accountIn("shop", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 1);
         opening = new OpenAccount(Script.accountIn("bob", moves), "customer", "USD", 50, 0);
         payment = new Pay("{" + shop + "}order", payer, shop, 1, 0, "USD", null);
+        movingPayment = new Pay("{" + payer + "}order", payer, shop, 1, 0, "USD", null);
         script.callers.await(new OpenAccount(payer, "customer", "USD", 1000, 0));
         script.callers.await(new OpenAccount(shop, "merchant", "USD", 0, 0));
         survivor = cluster.leadersOf(1).getFirst();
@@ -73,18 +76,18 @@ final class ReplacedSurvivorTest {
 
     @Test
     void aPaymentThatItDoesNotKnowToBeCommittedIsKept() {
-        cluster.simulation.network()
-                .lose(message -> message.to() == survivor && cluster.ids().contains(message.from()));
-        script.callers.once(survivor, payment);
-        script.runFor(4);
-        script.kill(survivor);
-        cluster.simulation.network().lose(_ -> false);
-        Reply paid = script.callers.await(payment);
-        assertThat(paid.replayed()).isTrue();
-        replaceAndGrow();
-        force(loseTheShard());
-        assertThat(balance(shop)).isOne();
-        assertThat(script.callers.await(payment).body()).isEqualTo(paid.body());
+        keep(payment, () -> {});
+    }
+
+    /** That shard is in doubt until it has heard from shard 1. */
+    @Test
+    void alsoIfTheNewShardIsForcedFirst() {
+        keep(movingPayment, () -> {
+            List<Integer> heirs = cluster.map().holdersOf(2);
+            heirs.stream().skip(1).forEach(script::kill);
+            script.force(heirs.getFirst(), 2);
+            heirs.stream().skip(1).forEach(script::start);
+        });
     }
 
     @Test
@@ -106,6 +109,23 @@ final class ReplacedSurvivorTest {
         lost.forEach(script::start);
         script.awaitWell();
         assertThat(balance(shop)).isOne();
+    }
+
+    private void keep(Pay committed, Runnable afterTheLoss) {
+        cluster.simulation.network()
+                .lose(message -> message.to() == survivor && cluster.ids().contains(message.from()));
+        script.callers.once(survivor, committed);
+        script.runFor(4);
+        script.kill(survivor);
+        cluster.simulation.network().lose(_ -> false);
+        Reply paid = script.callers.await(committed);
+        assertThat(paid.replayed()).isTrue();
+        replaceAndGrow();
+        List<Integer> lost = loseTheShard();
+        afterTheLoss.run();
+        force(lost);
+        assertThat(balance(shop)).isOne();
+        assertThat(script.callers.await(committed).body()).isEqualTo(paid.body());
     }
 
     private void logAlone(Operation request) {
