@@ -28,7 +28,8 @@ final class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
             # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
             server.http          | ledger.gateway
-            server.auth          | server.http ledger.gateway ledger.model ledger.codec storage.files runtime
+            server.auth          | server.http server.registers ledger.gateway ledger.model ledger.codec storage.files runtime
+            server.registers     | ledger.gateway ledger.model
             server.api           | server.http server.auth ledger.gateway ledger.model net
             server.routing       | server.host ledger.gateway ledger.codec net runtime
             server.host          | server.config ledger.* consensus runtime storage storage.files

@@ -20,6 +20,7 @@ import org.payledger.runtime.Loop;
 import org.payledger.server.http.Authenticator;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Problem;
+import org.payledger.server.registers.SharedEdits;
 
 /**
  * The cluster's API keys. They live in a replicated register, and each node checks callers against its own copy, so no
@@ -60,6 +61,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
     private final Gateway gateway;
     private final KeyCluster cluster;
     private final Revocations revocations;
+    private final KeyReview review;
     private final SpareKeys spares;
     private final SharedEdits<KeyTable> edits;
     /** What the shards' lists and earlier copies have named, which the copy may not show yet. */
@@ -84,7 +86,8 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         this.gateway = gateway;
         edits = new SharedEdits<>(loop, gateway, REGISTER, KeyTable::of, KeyTable::encode);
         spares = new SpareKeys(loop, gateway, cluster);
-        revocations = new Revocations(loop, gateway, cluster, root, spares, this::noteRevoked,
+        review = new KeyReview(loop, gateway, cluster, root, edits);
+        revocations = new Revocations(loop, gateway, cluster, review, spares, this::noteRevoked,
                 () -> copy.table().retired().stream().map(ApiKey::number).toList(), this::renew);
         cache.load().ifPresent(register -> copy = copyOf(register));
         covered = loaded() && cache.isCoveredByLists();
@@ -151,7 +154,7 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
         if (copy.table().off().contains(hash)) {
             throw Problem
                     .unauthorized("the API key in Authorization is off until an admin turns it on, since a restore or a"
-                            + " forced quorum may have lost its revocation");
+                            + " forced quorum may have lost its revocation" + review.hint(copy.table()));
         }
     }
 
@@ -265,9 +268,10 @@ public final class ApiKeys implements Authenticator, AutoCloseable {
 
     /** A forced quorum on shard 0 can lose a revocation that the other shards or this node remember. */
     private CompletableFuture<?> repair(Register read) {
-        return KeyTable.of(read).live(root).stream().anyMatch(key -> revoked.contains(key.number()))
-                ? KeyReview.retire(gateway, root, revoked)
-                : CompletableFuture.completedFuture(true);
+        KeyTable table = KeyTable.of(read);
+        return table.live(root).stream().anyMatch(key -> revoked.contains(key.number()))
+                ? review.retire(revoked)
+                : review.keepAdmin(table);
     }
 
     private long pollMillis() {

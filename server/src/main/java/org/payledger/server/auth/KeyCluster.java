@@ -20,6 +20,9 @@ public interface KeyCluster {
     /** Whether shard 0 has one copy, as it has from a forced quorum until it is repaired. Fails if its leader does not say. */
     CompletableFuture<Boolean> firstShardHasOneCopy();
 
+    /** Makes a new admin key, whose secret it leaves for the operator in this node's directory. */
+    CompletableFuture<ApiKey> leaveRescueKey();
+
     /** See {@link Secrets#voucher}. */
     String voucherFor(String key);
 }

@@ -21,8 +21,8 @@ import org.payledger.storage.files.SealedFile;
  * @param operatorsHash the hash of the key that the operator uses now, or empty if the command was shown none
  */
 public record Rescue(ApiKey key, String operatorsHash) {
+    public static final String REGISTER = "api_keys_rescue";
     private static final SealedFile FILE = new SealedFile(0x504C524B, 1);
-    private static final String REGISTER = "api_keys_rescue";
     private static final Codec<Rescue> CODEC = Codec.of(Rescue.class);
     private static final Codec<Handed> HANDED = Codec.of(Handed.class);
 

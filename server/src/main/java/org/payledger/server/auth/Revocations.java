@@ -22,6 +22,7 @@ import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
 import org.payledger.runtime.Loop;
 import org.payledger.server.http.Problem;
+import org.payledger.server.registers.SharedEdits;
 
 /**
  * Makes a revocation bind every node, even one that is paused or cut off. Every shard keeps a list of the revoked keys.
@@ -71,7 +72,7 @@ final class Revocations {
     private final Loop loop;
     private final Gateway gateway;
     private final KeyCluster cluster;
-    private final ApiKey root;
+    private final KeyReview review;
     private final SpareKeys spares;
     private final SharedEdits<List<Long>> edits;
     private final Consumer<List<Long>> onRead;
@@ -96,7 +97,7 @@ final class Revocations {
      * @param latest the keys that were revoked last, as far as this node's copy of the table goes
      * @param renewKeys reads the table again, after any review that is due
      */
-    Revocations(Loop loop, Gateway gateway, KeyCluster cluster, ApiKey root, SpareKeys spares,
+    Revocations(Loop loop, Gateway gateway, KeyCluster cluster, KeyReview review, SpareKeys spares,
             Consumer<List<Long>> onRead,
             Supplier<List<Long>> latest,
             Supplier<CompletableFuture<?>> renewKeys) {
@@ -104,7 +105,7 @@ final class Revocations {
         this.loop = loop;
         this.gateway = gateway;
         this.cluster = cluster;
-        this.root = root;
+        this.review = review;
         this.spares = spares;
         edits = new SharedEdits<>(loop, gateway, REGISTER, Listed::in, numbers -> CODEC.encode(new Listed(numbers)));
         this.onRead = onRead;
@@ -257,8 +258,7 @@ final class Revocations {
 
     /** See {@link KeyReview#ensure}. On the loop. */
     CompletableFuture<Boolean> review() {
-        return KeyReview.ensure(gateway, root, this::recover,
-                () -> cluster.firstShardHasOneCopy().whenCompleteAsync((_, _) -> {}, loop));
+        return review.ensure(this::recover);
     }
 
     /** Every revocation that was acknowledged is in any quorum of the lists that have lost nothing. */
@@ -277,22 +277,16 @@ final class Revocations {
                 .thenCompose(_ -> whole.size() >= quorum(shards)
                         ? regain(admins, whole)
                         : CompletableFuture.completedFuture(false))
-                .thenCompose(all -> KeyReview
-                        .retire(gateway, root, whole.stream().flatMap(List::stream).collect(Collectors.toSet()))
+                .thenCompose(all -> review.retire(whole.stream().flatMap(List::stream).collect(Collectors.toSet()))
                         .thenApply(_ -> all));
     }
 
-    /**
-     * Puts back the admin keys that shard 0 has lost. A list that is full may have dropped the revocation of any. So may an
-     * earlier forced quorum, whose review turned off only the keys that shard 0 still had.
-     */
+    /** Puts back the admin keys that shard 0 has lost. A list that is full may have dropped the revocation of any. */
     private CompletableFuture<Boolean> regain(List<ApiKey> admins, List<List<Long>> lists) {
         List<ApiKey> live = admins.stream().filter(
                 key -> lists.stream().allMatch(list -> list.size() < LONGEST_LIST && !list.contains(key.number())))
                 .toList();
-        return gateway.forcedQuorums(0)
-                .thenCompose(
-                        forced -> KeyReview.edit(gateway, table -> table.regaining(forced == 1 ? live : List.of())));
+        return review.regain(live).thenApply(_ -> true);
     }
 
     void close() {

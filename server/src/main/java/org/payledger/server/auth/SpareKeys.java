@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
+import org.payledger.server.registers.SharedEdits;
 
 /**
  * Copies of the latest admin keys on the shards other than 0. Those shards remember the revocation of an old admin key, so they

@@ -11,7 +11,9 @@ import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
+import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
@@ -43,14 +45,20 @@ public final class RestoredShard {
             LostClaims.noteRestore(store, timeMicros);
             if (shard == 0) {
                 turnApiKeysOff(store);
-                store.put(Table.REGISTERS, RowKeys.register(LATEST_REGISTER),
-                        REGISTER.encode(new Register(1, Codec.of(Long.class).encode(timeMicros))));
+                // Forced quorums are counted from 0 again, so these would pass for the work of the next.
+                set(store, KeyReview.REGISTER, KeyReview.none());
+                store.delete(Table.REGISTERS, RowKeys.register(Rescue.REGISTER));
+                set(store, LATEST_REGISTER, Codec.of(Long.class).encode(timeMicros));
             }
             Disk.deleteTree(checkpoint);
             store.export(checkpoint).join();
         } finally {
             Disk.deleteTree(work);
         }
+    }
+
+    private static void set(Store store, String register, byte[] value) {
+        store.put(Table.REGISTERS, RowKeys.register(register), REGISTER.encode(new Register(1, value)));
     }
 
     private static void turnApiKeysOff(Store store) {

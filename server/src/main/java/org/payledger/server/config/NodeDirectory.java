@@ -53,6 +53,11 @@ public record NodeDirectory(Path root) {
         return root.resolve("rescue");
     }
 
+    /** The secret of an admin key that this node made, when a forced quorum had left none that worked. */
+    public Path rescueKey(String id) {
+        return root.resolve("rescue-" + id);
+    }
+
     /** The throwaway cluster on which a starting node warms up. */
     public Path rehearsal() {
         return root.resolve("rehearsal");

@@ -1,25 +1,35 @@
 package org.payledger.server.process;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.payledger.consensus.ReplicaStatus.Phase;
 import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.runtime.Loop;
+import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyCluster;
+import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.cluster.Census;
 import org.payledger.server.cluster.ClusterContext;
 import org.payledger.server.cluster.FirstShardTrouble;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.NodeReport;
+import org.payledger.server.config.ConfigFiles;
+import org.payledger.server.config.NodeDirectory;
+import org.payledger.server.http.Permission;
 
 /** The cluster, as this node's API keys see it. */
 final class KeySite implements KeyCluster {
     private final ClusterContext node;
     private final Census census;
     private final FirstShardTrouble trouble;
+    private final NodeDirectory directory;
     private final String peerSecret;
 
-    KeySite(ClusterContext node, Census census, String peerSecret) {
+    KeySite(ClusterContext node, Census census, NodeDirectory directory, String peerSecret) {
+        this.directory = directory;
         this.node = node;
         this.census = census;
         this.peerSecret = peerSecret;
@@ -61,6 +71,20 @@ final class KeySite implements KeyCluster {
             return leaders.stream().map(NodeReport.Replica::voters)
                     .anyMatch(voters -> voters != null && voters.size() < 2);
         });
+    }
+
+    @Override
+    public CompletableFuture<ApiKey> leaveRescueKey() {
+        String secret = Secrets.newApiKey();
+        String hash = Secrets.hash(secret);
+        Path file = directory.rescueKey(ApiKey.idOf(hash));
+        String name = KeyReview.LEFT_IN + file.getFileName() + " on node " + node.self();
+        return CompletableFuture.completedFuture(node.loop())
+                .thenComposeAsync(loop -> loop.offload(Loop.Workers.BACKGROUND, () -> {
+                    ConfigFiles.writePrivately(file, secret + "\n");
+                    return new ApiKey(hash, name, Permission.ADMIN,
+                            TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+                }), node.loop());
     }
 
     @Override

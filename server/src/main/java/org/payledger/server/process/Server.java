@@ -142,7 +142,8 @@ public final class Server implements AutoCloseable {
         var balancers = Balancers.of(registry);
         api = keep(ApiServer.start(new ApiServer.Options(listener, loop -> node.gatewayOn(NettyLoop.of(loop)),
                 checker -> balancers.checked(checker, isHealthy()), registry, clusterTime, config.apiKeyHash(),
-                config.webhookSecrets(), directory.apiKeys(), new KeySite(node.cluster(), census, config.peerSecret())),
+                config.webhookSecrets(), directory.apiKeys(),
+                new KeySite(node.cluster(), census, directory, config.peerSecret())),
                 routes));
         node.listens();
         started.push(() -> awaitBalancers(balancers));

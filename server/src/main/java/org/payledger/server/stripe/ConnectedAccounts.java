@@ -16,6 +16,7 @@ import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Register;
 import org.payledger.server.healing.EventList.Window;
+import org.payledger.server.registers.SharedEdits;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
@@ -46,7 +47,18 @@ final class ConnectedAccounts {
         }
     }
 
-    private record Stored(long start, List<Account> accounts) {}
+    private record Stored(long start, List<Account> accounts) {
+        static Stored in(Register register) {
+            return register.version() == 0 ? new Roster().stored() : CODEC.decode(register.value());
+        }
+
+        Roster roster() {
+            Roster roster = new Roster();
+            roster.start = start;
+            accounts.forEach(account -> roster.accounts.put(account.id, account));
+            return roster;
+        }
+    }
 
     private static final class Roster {
         final NavigableMap<String, Account> accounts = new TreeMap<>();
@@ -160,19 +172,11 @@ final class ConnectedAccounts {
     }
 
     private static Roster change(BackgroundGateway ledger, Consumer<Roster> change) {
-        while (true) {
-            Register saved = ledger.call(gateway -> gateway.register(REGISTER)).join();
-            Stored before = saved.version() == 0 ? new Roster().stored() : CODEC.decode(saved.value());
-            Roster roster = new Roster();
-            roster.start = before.start;
-            before.accounts.forEach(account -> roster.accounts.put(account.id, account));
+        var edits = new SharedEdits<>(ledger.thread(), ledger.gateway(), REGISTER, Stored::in, CODEC::encode);
+        return Stored.in(edits.apply(0, before -> {
+            Roster roster = before.roster();
             change.accept(roster);
-            Stored after = roster.stored();
-            if (after.equals(before) || ledger
-                    .call(gateway -> gateway.compareAndSet(REGISTER, saved.version(), CODEC.encode(after))).join()
-                    .isPresent()) {
-                return roster;
-            }
-        }
+            return roster.stored();
+        }).join()).roster();
     }
 }

@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.payledger.server.api.TestNode.ROOT_KEY;
@@ -9,6 +10,7 @@ import io.netty.channel.DefaultEventLoop;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
@@ -158,19 +161,83 @@ class KeysAfterLossTest {
         assertThat(statusesOnTheSurvivor(ROOT_KEY, rescueByAnOperatorWith(ROOT_KEY))).containsExactly(401, 200);
     }
 
+    /** A survivor of 0.4.0 hands over no key, so a node leaves one. That must work, and the others must not. */
+    private void onlyTheKeyThatANodeLeavesWorks(String... others) throws InterruptedException {
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(others).allMatch(secret -> status(node, secret) == 401);
+            while (ledger.keysLeft().isEmpty() || status(node, ledger.keysLeft().getFirst()) != 200)
+                Thread.sleep(50);
+            assertThat(node.call("GET", "/v1/api_keys", "", bearer(ledger.keysLeft().getFirst())).status())
+                    .isEqualTo(200);
+            assertThat(others).allMatch(secret -> status(node, secret) == 401);
+        }
+        assertThat(statusesOnTheSurvivor(ledger.keysLeft().getFirst())).containsExactly(200);
+        assertThat(ledger.keysLeft()).hasSize(1);
+    }
+
     @Test
-    @ExpectedToFail(value = "it hands over no new key to take root's place", withExceptions = AssertionError.class)
-    void alsoIfTheSurvivorRanTheReleaseBefore() {
+    void alsoIfTheSurvivorRanTheReleaseBefore() throws InterruptedException {
+        String admin = anAdminKeyMadeOn(survivor);
+        revokeAndLoseThat(lost, admin, ROOT_ID, 0, 1);
+        onlyTheKeyThatANodeLeavesWorks(ROOT_KEY, admin);
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(node.call("GET", "/v1/feed", "", bearer(admin)).body()).contains(KeyReview.LEFT_IN);
+        }
+    }
+
+    @Test
+    void anAdminKeyWorksIfThatSurvivorKnewThatRootIsRevoked() throws InterruptedException {
+        String admin = anAdminKeyMadeOn(survivor);
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(node.call("DELETE", "/v1/api_keys/" + ROOT_ID, "", bearer(admin)).status()).isEqualTo(200);
+        }
+        ledger.force(0);
+        ledger.force(1);
+        onlyTheKeyThatANodeLeavesWorks(ROOT_KEY, admin);
+    }
+
+    @Test
+    void orIfOnlyAnotherShardKnew() throws InterruptedException {
+        String admin = anAdminKeyMadeOn(lost);
+        revokeAndLoseThat(lost, admin, ROOT_ID, 0);
+        loseRegister(KeyTable.REGISTER);
+        ledger.force(0);
+        onlyTheKeyThatANodeLeavesWorks(ROOT_KEY, admin);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a review would turn off the keys of a working cluster at its upgrade", withExceptions = AssertionError.class)
+    void aKeyThatTheReleaseBeforeBroughtBackOnItsOwnIsTurnedOffByTheUpgrade() {
         revokeAndLoseThat(lost, anAdminKeyMadeOn(survivor), ROOT_ID, 0, 1);
+        loseRegister(KeyReview.REGISTER);
+        ledger.repair();
         assertThat(statusesOnTheSurvivor(ROOT_KEY)).containsExactly(401);
     }
 
     @Test
-    void rootIsNotTurnedOffWithNoNewKeyToTakeItsPlace() {
-        String admin = anAdminKeyMadeOn(survivor);
+    void aNodeThatIsPausedInItsReviewDoesNotTurnOffAKeyThatHasBeenTurnedOnSince() {
+        Answer key = twoKeysThatTheSurvivorKnows().getFirst();
         ledger.force(0);
         ledger.force(1);
-        assertThat(statusesOnTheSurvivor(ROOT_KEY, admin)).containsExactly(200, 401);
+        var paused = new CompletableFuture<Boolean>();
+        var resumed = new CompletableFuture<Boolean>();
+        MemoryLedger view = new MemoryLedger(2) {
+            @Override
+            synchronized byte[] handle(int number, Access access, byte[] frame) {
+                if (new String(frame, ISO_8859_1).contains(Rescue.REGISTER) && paused.complete(true)) resumed.join();
+                return ledger.handle(number, access, frame);
+            }
+        };
+        try (TestNode late = new TestNode(view, lost)) {
+            paused.join();
+            try (TestNode node = new TestNode(ledger, survivor)) {
+                assertThat(status(node, key.text("secret"))).isEqualTo(401);
+                assertThat(node.post("/v1/api_keys/" + key.text("id") + "/enable", "").status()).isEqualTo(200);
+            } finally {
+                resumed.complete(true);
+            }
+            assertThat(status(late, key.text("secret"))).isEqualTo(200);
+        }
     }
 
     /** The survivor's table has no admin key but root, and only shard 1 knows that root is revoked. */

@@ -26,8 +26,11 @@ import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Store;
+import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.KeyCluster;
+import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.Secrets;
+import org.payledger.server.http.Permission;
 
 /** Real shards with no consensus or network. */
 public class MemoryLedger {
@@ -37,6 +40,7 @@ public class MemoryLedger {
     private final List<List<Shard>> shards;
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private final List<Integer> nodesWithRoot = new CopyOnWriteArrayList<>();
+    private final List<String> keysLeft = new CopyOnWriteArrayList<>();
     private volatile SlotMap known;
     private volatile int firstShards;
     private final Map<Integer, Integer> forcedQuorums = new ConcurrentHashMap<>();
@@ -84,6 +88,11 @@ public class MemoryLedger {
         return nodesWithRoot;
     }
 
+    /** The secrets that nodes have left for the operator. */
+    List<String> keysLeft() {
+        return keysLeft;
+    }
+
     public KeyCluster keyCluster() {
         return new KeyCluster() {
             @Override
@@ -110,6 +119,14 @@ public class MemoryLedger {
             @Override
             public CompletableFuture<Boolean> firstShardHasOneCopy() {
                 return CompletableFuture.completedFuture(!repaired);
+            }
+
+            @Override
+            public CompletableFuture<ApiKey> leaveRescueKey() {
+                String secret = Secrets.newApiKey();
+                keysLeft.add(secret);
+                return CompletableFuture.completedFuture(
+                        new ApiKey(Secrets.hash(secret), KeyReview.LEFT_IN + "on a node", Permission.ADMIN, 1));
             }
 
             @Override

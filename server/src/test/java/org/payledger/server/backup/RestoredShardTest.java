@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.payledger.ledger.codec.Codec;
@@ -17,6 +20,9 @@ import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.shard.Shard;
 import org.payledger.ledger.shard.Stopwatch;
 import org.payledger.ledger.store.Table;
+import org.payledger.server.auth.KeyReview;
+import org.payledger.server.auth.KeyTable;
+import org.payledger.server.auth.Rescue;
 import org.payledger.storage.DurableStore;
 import org.payledger.storage.Storage;
 
@@ -61,6 +67,31 @@ final class RestoredShardTest {
             byte[] row = requireNonNull(store.get(Table.REGISTERS, RowKeys.register(RestoredShard.LATEST_REGISTER)));
             assertThat(Codec.of(Long.class).decode(Codec.of(Register.class).decode(row).value()))
                     .isEqualTo(LAST_ENTRY + 2);
+        }
+    }
+
+    /** The restored ledger's first forced quorum has the number that this review and this key were for. */
+    @Test
+    void nothingOfAnEarlierReviewOfTheKeysPassesForTheNext() throws IOException {
+        Path cut = root.resolve("cut");
+        Codec<Register> codec = Codec.of(Register.class);
+        byte[] afterOne = Codec.of(Integer.class).encode(1);
+        byte[] table = new KeyTable(List.of(), List.of(), List.of(), List.of(), 1).encode();
+        try (DurableStore store = open("old")) {
+            enter(store, LAST_ENTRY);
+            Map.of(KeyReview.REGISTER, afterOne, Rescue.REGISTER, afterOne, KeyTable.REGISTER, table).forEach((name,
+                    value) -> store.put(Table.REGISTERS, RowKeys.register(name), codec.encode(new Register(2, value))));
+            store.export(cut).join();
+        }
+        RestoredShard.prepare(0, cut, RULES, LAST_ENTRY + 1, random);
+
+        try (DurableStore store = open("new")) {
+            store.restore(cut);
+            Function<String, Register> read = name -> codec
+                    .decode(requireNonNull(store.get(Table.REGISTERS, RowKeys.register(name))));
+            assertThat(read.apply(KeyReview.REGISTER).value()).isEqualTo(KeyReview.none());
+            assertThat(KeyTable.of(read.apply(KeyTable.REGISTER)).reviewed()).isZero();
+            assertThat(store.get(Table.REGISTERS, RowKeys.register(Rescue.REGISTER))).isNull();
         }
     }
 

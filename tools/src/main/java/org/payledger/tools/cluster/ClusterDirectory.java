@@ -73,9 +73,19 @@ public record ClusterDirectory(Path root) {
         }
     }
 
-    /** If the key with this id is the one in {@code cluster.json}, notes that a forced quorum must not take it to be in use. */
-    public void noteRevocation(String id) throws IOException {
-        if (holdsCluster() && id.equals(idOf(access().apiKey()))) ConfigFiles.writePrivately(revokedKey(), id);
+    /**
+     * If the key with this id is the one in {@code cluster.json}, notes that a forced quorum must not take it to be in use. Returns
+     * whether that is new.
+     */
+    public boolean noteRevocation(String id) throws IOException {
+        if (!holdsCluster() || !id.equals(idOf(access().apiKey())) || hasNotedRevocationOf(access().apiKey()))
+            return false;
+        ConfigFiles.writePrivately(revokedKey(), id);
+        return true;
+    }
+
+    public void forgetRevocation() throws IOException {
+        Files.deleteIfExists(revokedKey());
     }
 
     boolean hasNotedRevocationOf(String key) throws IOException {

@@ -54,11 +54,12 @@ public final class KeysCommand {
 
     @Command(description = "Revoke a key. When this ends, every node refuses it.")
     void revoke(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin ClusterOptions cluster,
-            @Mixin Output output) {
-        note(id, cluster);
+            @Mixin Output output) throws IOException {
+        boolean noted = note(id, cluster);
         try {
             output.fields(cluster.client().delete(pathOf(id), "id", "role"));
         } catch (LedgerException e) {
+            if (noted && isSureRefusal(e)) new ClusterDirectory(cluster.directory()).forgetRevocation();
             // A key that has revoked itself gets a 401 when it asks again, which says whether every node is bound.
             boolean own = id.equals(ApiKey.idOf(Secrets.hash(cluster.apiKey())));
             if (!own || !e.problem().detail().contains(ApiKeys.REVOKED)) throw e;
@@ -72,13 +73,19 @@ public final class KeysCommand {
         }
     }
 
+    /** The note is true if the request was refused because that very key has been revoked. */
+    private static boolean isSureRefusal(LedgerException e) {
+        return !e.retryable() && !e.problem().detail().contains(ApiKeys.REVOKED);
+    }
+
     /** It comes first, since a revocation may hold though its answer is lost. No file may stand in a revocation's way. */
-    private void note(String id, ClusterOptions cluster) {
+    private boolean note(String id, ClusterOptions cluster) {
         try {
-            new ClusterDirectory(cluster.directory()).noteRevocation(id);
+            return new ClusterDirectory(cluster.directory()).noteRevocation(id);
         } catch (IOException | CommandFailure e) {
             spec.commandLine().getErr().println("Cannot note the revocation beside cluster.json (" + e.getMessage()
                     + "). If that file holds this key, put another in it.");
+            return false;
         }
     }
 

@@ -22,11 +22,15 @@ class RescueKeyTest {
         try (var cluster = TestCluster.start(dir, 3, 1)) {
             LocalCluster nodes = cluster.nodes();
             cluster.run("verify");
+            String root = ApiKey.idOf(Secrets.hash(nodes.apiKey()));
+            assertThat(TestCluster.command("keys", "revoke", root, "--dir", dir.toString()).err())
+                    .contains("last_admin_key");
+            assertThat(new ClusterDirectory(dir).hasNotedRevocationOf(nodes.apiKey())).isFalse();
             nodes.kill(2);
             String admin = keyIn(cluster.run("keys", "create", "ops", "--role", "admin", "--timeout", "120"));
-            String root = ApiKey.idOf(Secrets.hash(nodes.apiKey()));
             TestCluster.command("keys", "revoke", root, "--dir", dir.toString(), "--api-key", admin, "--timeout", "5");
             assertThat(cluster.run("keys", "list", "--api-key", admin)).doesNotContain(root);
+            assertThat(new ClusterDirectory(dir).hasNotedRevocationOf(nodes.apiKey())).isTrue();
             nodes.kill(0);
             nodes.kill(1);
             cluster.restartUntilItListens(2);

@@ -105,6 +105,11 @@ final class KeyHolders {
         }
 
         @Override
+        public CompletableFuture<ApiKey> leaveRescueKey() {
+            throw new AssertionError("root is never revoked here");
+        }
+
+        @Override
         public String voucherFor(String key) {
             return Secrets.voucher(ROOT, key);
         }

@@ -1,4 +1,4 @@
-package org.payledger.server.auth;
+package org.payledger.server.registers;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -21,7 +21,7 @@ import org.payledger.ledger.model.Register;
  * it again for every rival, and crowd out the shard's payments. So one write to a shard is under way at a time, and all the edits
  * that came meanwhile share the next. Any thread may use it.
  */
-final class SharedEdits<T> {
+public final class SharedEdits<T> {
     private final class Edit {
         final UnaryOperator<T> change;
         final CompletableFuture<Register> done = new CompletableFuture<>();
@@ -53,7 +53,8 @@ final class SharedEdits<T> {
     private final Map<Integer, List<Edit>> waiting = new HashMap<>();
 
     /** @param gateway belongs to the loop */
-    SharedEdits(Executor loop, Gateway gateway, String name, Function<Register, T> decode, Function<T, byte[]> encode) {
+    public SharedEdits(Executor loop, Gateway gateway, String name, Function<Register, T> decode,
+            Function<T, byte[]> encode) {
         this.loop = loop;
         this.gateway = gateway;
         this.name = name;
@@ -65,7 +66,7 @@ final class SharedEdits<T> {
      * Completes on the loop with a register that has the change and was asked for after this call, or fails with what the change
      * threw. The change must be idempotent, since a write that seems to have lost a race may have been delivered twice.
      */
-    CompletableFuture<Register> apply(int shard, UnaryOperator<T> change) {
+    public CompletableFuture<Register> apply(int shard, UnaryOperator<T> change) {
         Edit edit = new Edit(change);
         loop.execute(() -> {
             boolean idle = !waiting.containsKey(shard);
