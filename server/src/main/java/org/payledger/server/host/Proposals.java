@@ -40,6 +40,7 @@ public final class Proposals {
     private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
     private final ArrayDeque<Waiting> starting = new ArrayDeque<>();
     private final AtomicInteger waitingBytes = new AtomicInteger();
+    private final ArrayDeque<Runnable> awaitingLull = new ArrayDeque<>();
     private int inFlight;
     private boolean deferred;
 
@@ -67,7 +68,16 @@ public final class Proposals {
 
     void settled() {
         inFlight--;
+        while (inFlight == 0 && !awaitingLull.isEmpty())
+            awaitingLull.remove().run();
         deferIfDue();
+    }
+
+    /** Runs a task once no entry is in flight, and makes no new entry until then. */
+    void atALull(Runnable task) {
+        if (inFlight == 0) task.run();
+        else
+            awaitingLull.add(task);
     }
 
     /** Any thread may ask. */
@@ -76,7 +86,7 @@ public final class Proposals {
     }
 
     private boolean isDue() {
-        return !(finishing.isEmpty() && starting.isEmpty())
+        return !(finishing.isEmpty() && starting.isEmpty()) && awaitingLull.isEmpty()
                 && inFlight < (waitingBytes() >= ENTRY_BYTES ? MAX_IN_FLIGHT : 1);
     }
 
@@ -108,7 +118,7 @@ public final class Proposals {
         }
         inFlight++;
         if (frames.isEmpty() || !log.propose(frames, callers)) {
-            inFlight--;
+            settled();
             callers.forEach(caller -> caller.refuse(Refusal.NOT_LEADER));
         }
     }

@@ -49,6 +49,7 @@ final class Reads {
     private final ShardState state;
     private final Replica<?> replica;
     private final Polls polls;
+    private final Proposals proposals;
     private final ViewReads worker;
     private final ArrayDeque<Step> ready = new ArrayDeque<>();
     private final ArrayDeque<Step> cold = new ArrayDeque<>();
@@ -61,12 +62,13 @@ final class Reads {
     private boolean sliceStarted;
     private long sliceNanos;
 
-    Reads(int shard, Loop loop, ShardState state, Replica<?> replica, Polls polls) {
+    Reads(int shard, Loop loop, ShardState state, Replica<?> replica, Polls polls, Proposals proposals) {
         this.shard = shard;
         this.loop = loop;
         this.state = state;
         this.replica = replica;
         this.polls = polls;
+        this.proposals = proposals;
         worker = new ViewReads(loop, 1, this::resume);
     }
 
@@ -200,11 +202,16 @@ final class Reads {
             heldBytes -= replies.length;
             switch (verdict) {
                 case CONFIRMED -> reply(read, replies);
-                case OVERTAKEN -> ready.add(new Step(read, () -> tryFromMemory(read)));
+                case OVERTAKEN -> proposals.atALull(() -> retry(read));
                 case OUTVOTED, CONTRADICTED, UNHEARD -> refuse(read, Refusal.NOT_LEADER);
             }
-            if (verdict == Poll.Verdict.OVERTAKEN) resume();
         });
+    }
+
+    /** It comes when this replica has applied its whole log, so that no follower is ahead, however slowly it applies. */
+    private void retry(Read read) {
+        ready.add(new Step(read, () -> tryFromMemory(read)));
+        resume();
     }
 
     /** A read that meets damage has changed nothing, so the replica goes on, and sees to its repair. */

@@ -92,7 +92,7 @@ public final class ShardHost {
         crossCheck = new CrossCheck(number, loop, peers, replica);
         polls = new Polls(number, peers.self(), loop, replica, crossCheck);
         opinions = new Opinions(loop, state, replica, crossCheck);
-        reads = new Reads(number, loop, state, replica, polls);
+        reads = new Reads(number, loop, state, replica, polls, proposals);
         merges = new MergeWatch(replica);
         trials = new Trials(loop, state, replica, this::readsOf);
     }

@@ -89,7 +89,7 @@ class ShardHostTest {
         byte[] broken = ByteBuffer.allocate(page.length + 1).put(page).put((byte) 255).array();
         jobs = 0;
         List<Object> answers = simulation.await(loop, Duration.ofSeconds(5), () -> {
-            var all = IntStream.range(0, 200).mapToObj(i -> start(Access.READ, i == 100 ? broken : page)).toList();
+            var all = IntStream.range(0, 200).mapToObj(i -> start(host, Access.READ, i == 100 ? broken : page)).toList();
             return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
                     .thenApply(_ -> all.stream().map(CompletableFuture::join).toList());
         });
@@ -124,11 +124,11 @@ class ShardHostTest {
     }
 
     private Object submit(Access access, byte[] frame) {
-        return simulation.await(loop, Duration.ofSeconds(1), () -> start(access, frame));
+        return simulation.await(loop, Duration.ofSeconds(1), () -> start(host, access, frame));
     }
 
     /** The first reply, or the refusal. */
-    private CompletableFuture<Object> start(Access access, byte[] frame) {
+    static CompletableFuture<Object> start(ShardHost host, Access access, byte[] frame) {
         var answer = new CompletableFuture<Object>();
         host.submit(access, new Frame(0, frame), new Caller() {
             @Override
@@ -146,7 +146,7 @@ class ShardHostTest {
         return answer;
     }
 
-    private static <T> byte[] frame(Codec<T> codec, T message) {
+    static <T> byte[] frame(Codec<T> codec, T message) {
         Encoder out = new Encoder(32);
         Frames.start(out);
         codec.write(out, message);
@@ -269,7 +269,7 @@ class ShardHostTest {
         }
     }
 
-    private static final class NoGrowth implements Tails {
+    static final class NoGrowth implements Tails {
         @Override
         public boolean areChecked() {
             return false;
