@@ -167,8 +167,7 @@ final class Connection implements Transport.Receiver {
         // A stream's payments must not wait behind its reads. Those that wait behind payments slow their sender instead.
         if (!exchange.lane.grows && (!lane.hasRoom() || intake.hasSetAside()) && intake.setAside(exchange))
             proceedSoon();
-        lane.join(intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller, exchange);
-        loop.wake();
+        loop.lineUp(exchange.lane, intake.hasBacklog() ? new Backlog(exchange.caller) : exchange.caller, exchange);
     }
 
     /** Whether it may take on another request. A stream's calls are bounded by their lanes' room alone. */

@@ -135,6 +135,14 @@ final class Loop {
         wake();
     }
 
+    /** Puts a request in line. If none was waiting, the lanes' time has stood still since the last turn. */
+    void lineUp(Lane lane, Object caller, Admission.Waiter waiter) {
+        if (!anyWaited) keepTime();
+        anyWaited = true;
+        admission(lane).join(caller, waiter);
+        wake();
+    }
+
     void wake() {
         if (turnDue) return;
         turnDue = true;

@@ -89,7 +89,8 @@ class ShardHostTest {
         byte[] broken = ByteBuffer.allocate(page.length + 1).put(page).put((byte) 255).array();
         jobs = 0;
         List<Object> answers = simulation.await(loop, Duration.ofSeconds(5), () -> {
-            var all = IntStream.range(0, 200).mapToObj(i -> start(host, Access.READ, i == 100 ? broken : page)).toList();
+            var all = IntStream.range(0, 200).mapToObj(i -> start(host, Access.READ, i == 100 ? broken : page))
+                    .toList();
             return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
                     .thenApply(_ -> all.stream().map(CompletableFuture::join).toList());
         });

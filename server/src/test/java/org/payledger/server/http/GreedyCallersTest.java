@@ -46,6 +46,20 @@ class GreedyCallersTest extends ServerFixture {
     }
 
     @Test
+    void theTimeForWhichANodeWasIdleIsNoPartOfAWait() throws InterruptedException {
+        Duration wait = Duration.ofSeconds(2);
+        HttpServer server = start(new Limits(10, MEMORY, 1, LONG, LONG, LONG));
+        Wire known = connect(server);
+        assertThat(write(known)).isEqualTo(200);
+        connect(server).send(PAGE);
+        await(() -> waiting.size() == 1);
+        Thread.sleep(wait);
+        long sent = System.nanoTime();
+        assertThat(known.send(PAGE).read().status()).isEqualTo(429);
+        assertThat(Duration.ofNanos(System.nanoTime() - sent)).isGreaterThanOrEqualTo(wait);
+    }
+
+    @Test
     void refusesWorkThatFindsNoRoomAndServesAgainAtOnce() throws InterruptedException {
         HttpServer server = start(new Limits(10, MEMORY, 1, LONG, LONG, LONG));
         Wire busy = connect(server).send(Wire.request("POST", "/slow", new byte[0], ADMIN));
@@ -82,7 +96,8 @@ class GreedyCallersTest extends ServerFixture {
         for (int i = 0; i < 4; i++) {
             // The kernel takes megabytes at once, so without this the node could meet the uploads in any order.
             int sent = i;
-            await(() -> inFlightBytes() >= sent * 4e6);
+            // Bytes that wait to be parsed count too, so the third upload may already need the room.
+            await(() -> inFlightBytes() >= sent * 4e6 || (sent == 3 && refusals() > 0));
             uploads.add(connect(server).send("POST /large HTTP/1.1\r\nHost: t\r\nContent-Length: 4000001\r\n\r\n")
                     .send(new byte[4_000_000]));
         }
