@@ -5,17 +5,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.payledger.ledger.model.Ids;
 import org.payledger.net.Network;
 import org.payledger.runtime.LowPriority;
@@ -47,7 +44,7 @@ public final class Auditor implements AutoCloseable {
     private final Desk desk;
     private final Map<Integer, Watch> watches = new ConcurrentHashMap<>();
     private final Map<Integer, KeptFindings> kept = new HashMap<>();
-    private final Set<String> logged = new HashSet<>();
+    private final LoggedFindings logged = new LoggedFindings();
     private final ScheduledExecutorService rounds = thread("audit-");
     private final ScheduledExecutorService comparisons = thread("audit-peers-");
     private final Meters meters;
@@ -126,18 +123,9 @@ public final class Auditor implements AutoCloseable {
         }
         watches.forEach((shard, watch) -> site.suspect(shard, watch.findings().blamesOwn()));
         kept.values().forEach(KeptFindings::save);
-        List<Finding> findings = status().findings();
-        logged.retainAll(findings.stream().map(Auditor::nameOf).collect(Collectors.toSet()));
-        for (Finding finding : findings) {
-            if (logged.add(nameOf(finding))) {
-                LOG.atError().addKeyValue("shard", finding.shard()).log("Audit finding. {}", finding.sentence());
-            }
-        }
+        for (Finding finding : logged.newAmong(status().findings()))
+            LOG.atError().addKeyValue("shard", finding.shard()).log("Audit finding. {}", finding.sentence());
         desk.dropAbandoned();
-    }
-
-    private static String nameOf(Finding finding) {
-        return finding.kind() + " " + finding.node() + " " + finding.shard() + " " + finding.subject();
     }
 
     private void forget(int shard) {

@@ -1,5 +1,6 @@
 package org.payledger.server.api;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -405,6 +406,32 @@ class KeysAfterLossTest {
         ledger.down().clear();
         ledger.force(0);
         assertThat(statusesOnTheSurvivor(admin)).containsExactly(401);
+    }
+
+    /** Both survivors count one forced quorum, and only the first one's table has the keys turned off. */
+    @Test
+    void aShardThatWasAddedAfterALossVouchesForNoKeyOfARivalSurvivor() throws Exception {
+        Answer key = twoKeysThatTheSurvivorKnows().getFirst();
+        revokeAndLoseThat(lost, ROOT_KEY, key.text("id"), 0);
+        byte[] rivals;
+        synchronized (ledger) {
+            rivals = requireNonNull(stores.getFirst().get(Table.REGISTERS, TABLE));
+            stores.getLast().delete(Table.REGISTERS, RowKeys.register("revoked_api_keys"));
+        }
+        ledger.grownFrom(1, 1);
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(status(node, key.text("secret"))).isEqualTo(401);
+            ledger.grownFrom(1, 2);
+            while (!hasList(1))
+                Thread.sleep(50);
+        }
+        synchronized (ledger) {
+            stores.getFirst().put(Table.REGISTERS, TABLE, rivals);
+        }
+        loseRegister(KeyReview.REGISTER);
+        try (TestNode node = new TestNode(ledger, Files.createDirectory(lost.resolve("rival")))) {
+            assertThat(status(node, key.text("secret"))).isEqualTo(401);
+        }
     }
 
     private boolean hasList(int shard) {
