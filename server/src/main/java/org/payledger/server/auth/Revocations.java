@@ -48,6 +48,8 @@ final class Revocations {
     private static final int LONGEST_LIST = 2 * KeyTable.MAX_KEYS;
     /** Stands among the keys of a list that is founded. */
     private static final long FOUNDED = 0;
+    /** Follows that, if shard 0 had been forced by then, so that its list may have lacked some. */
+    private static final long AFTER_A_LOSS = 1;
     private static final String REGISTER = "revoked_api_keys";
     private static final Codec<Listed> CODEC = Codec.of(Listed.class);
 
@@ -243,8 +245,12 @@ final class Revocations {
     /** If this fails, a later read of the list tries again. */
     private void found(int shard) {
         review().thenCompose(_ -> spares.handTo(shard)).thenCompose(_ -> listOf(0))
-                .thenCompose(first -> add(shard,
-                        Stream.concat(Stream.of(FOUNDED), first.numbers.stream()).limit(LONGEST_LIST).toList()));
+                .thenCompose(first -> {
+                    Stream<Long> marks = first.forcedQuorums == 0
+                            ? Stream.of(FOUNDED)
+                            : Stream.of(FOUNDED, AFTER_A_LOSS);
+                    return add(shard, Stream.concat(marks, first.numbers.stream()).limit(LONGEST_LIST).toList());
+                });
     }
 
     /** If this fails, or another shard's is under way, a later read of the list tries again. */
@@ -269,7 +275,8 @@ final class Revocations {
         return CompletableFuture.allOf(Stream.concat(others.stream(), IntStream.range(1, shards).boxed()).distinct()
                 .limit(LISTS_PER_RECOVERY)
                 .map(shard -> listOf(shard).thenAcceptBoth(spares.on(shard), (list, kept) -> {
-                    if (list.forcedQuorums == 0 && list.founded) whole.add(list.numbers);
+                    if (list.forcedQuorums == 0 && list.founded && !list.numbers.contains(AFTER_A_LOSS))
+                        whole.add(list.numbers);
                     admins.addAll(kept);
                 }).exceptionally(_ -> null)).toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> add(0,

@@ -1,6 +1,5 @@
 package org.payledger.server.api;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.payledger.server.api.TestNode.ROOT_KEY;
 import static org.payledger.server.api.TestNode.bearer;
 
 import io.netty.channel.DefaultEventLoop;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
