@@ -1,5 +1,6 @@
 package org.payledger.server.audit;
 
+import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,10 @@ final class Verification {
      */
     record Report(Stage stage, int replicas, long records, long subAccounts, long keys, List<Finding> findings,
             List<String> unchecked) {}
+
+    private enum Mending {
+        NONE, DUE, UNKNOWN
+    }
 
     private record Replica(int shard, int node) {}
 
@@ -89,7 +94,7 @@ final class Verification {
             List<Replica> replicas = IntStream.range(0, shards).boxed()
                     .flatMap(shard -> site.holders(shard).stream().map(node -> new Replica(shard, node))).toList();
             replicas.forEach(replica -> progress.put(replica, NOT_BEGUN));
-            forcedBefore = forcedQuorums();
+            forcedBefore = forcedQuorums(0);
             awaitMending();
             complete(replicas, replica -> new Question.Inspect(job, replica.shard()));
             complete(oneOfEachShard(replicas), replica -> new Question.CompareRows(job, replica.shard(),
@@ -111,19 +116,24 @@ final class Verification {
 
     /** Until a forced quorum has been mended, the rows may lack things in ways that no check of them shows. */
     private void awaitMending() throws InterruptedException {
-        List<Integer> due = unmended();
-        for (int waits = 0; waits < MENDING_WAITS && !due.isEmpty(); waits++) {
+        List<Mending> states = mendings();
+        for (int waits = 0; waits < MENDING_WAITS && states.contains(Mending.DUE); waits++) {
             Thread.sleep(LONGEST_PAUSE);
-            due = unmended();
+            states = mendings();
         }
-        metMending = !due.isEmpty();
-        due.forEach(shard -> unchecked.add("Shard " + shard + ": it is still being mended after a forced quorum."));
+        for (int shard = 0; shard < states.size(); shard++) {
+            if (states.get(shard) == Mending.NONE) continue;
+            metMending = true;
+            unchecked.add("Shard " + shard + (states.get(shard) == Mending.DUE
+                    ? ": it is still being mended after a forced quorum."
+                    : ": it does not say whether it has a loss to mend."));
+        }
     }
 
     /** Its mending may have ended already, after some rows had been read. */
     private void noteForcedSince(List<Integer> before) {
         if (metMending) return;
-        List<Integer> now = forcedQuorums();
+        List<Integer> now = forcedQuorums(Integer.MAX_VALUE);
         for (int shard = 0; shard < Math.min(before.size(), now.size()); shard++) {
             if (now.get(shard) <= before.get(shard)) continue;
             metMending = true;
@@ -131,16 +141,18 @@ final class Verification {
         }
     }
 
-    /** By shard, and 0 for one that does not answer. */
-    private List<Integer> forcedQuorums() {
-        return IntStream.range(0, site.shards())
-                .mapToObj(shard -> site.ask(gateway -> gateway.forcedQuorums(shard)).exceptionally(_ -> 0)).toList()
-                .stream().map(CompletableFuture::join).toList();
+    private List<Integer> forcedQuorums(int ifSilent) {
+        return ofEachShard(shard -> site.ask(gateway -> gateway.forcedQuorums(shard)).exceptionally(_ -> ifSilent));
     }
 
-    /** A shard that does not answer is named when its replicas are read. */
-    private List<Integer> unmended() {
-        return site.ask(gateway -> Janitor.unmended(gateway, site.shards(), true)).exceptionally(_ -> List.of()).join();
+    private List<Mending> mendings() {
+        return ofEachShard(shard -> site.ask(gateway -> Janitor.hasMended(gateway, shard))
+                .thenApply(mended -> mended ? Mending.NONE : Mending.DUE).exceptionally(_ -> Mending.UNKNOWN));
+    }
+
+    private <T> List<T> ofEachShard(IntFunction<CompletableFuture<T>> question) {
+        return IntStream.range(0, site.shards()).mapToObj(question).toList().stream().map(CompletableFuture::join)
+                .toList();
     }
 
     private void checkKeys(Optional<SlotMap> slots, int shards, List<Replica> checkers) throws InterruptedException {
