@@ -14,4 +14,4 @@ the check of a survivor's last entries counts its word.
 
 **Cost.** Such a node reads the map once. A survivor whose only company is emptied nodes waits for one that has kept its disk.
 
-**What is left.** A node that runs 0.4.0, or runs on an old copy of its disk, cannot say that it has forgotten. That is one more map that is [out of date](force-misses-stopped-growth.md).
+**What that left.** A node that runs 0.4.0, or runs on an old copy of its disk, [cannot say that it has forgotten](old-disk-vouches-for-foundings.md).

@@ -18,4 +18,8 @@ At first an account that had been opened again was not looked at after a later l
 
 **What failed.** Looking only at accounts with a part on the forced shard missed 6 of 1,620 stories. Every account that the walk meets is now looked at.
 
-**What is left.** At version 4 no account can be opened again, since 0.4.0 could not apply such a command (`MendingAtVersion4Test`, where that is expected to fail). Looking again at `finalize` would pay twice if the operator had transferred the amount by then.
+**At version 4.** No account can be opened again there, since 0.4.0 could not apply such a command. But the opening is lost only with the move that followed it, so the survivor can tell beforehand: its own slots
+are not those that the growth leaves it (`Heirs.missesMoves`). Such an order now finalizes the upgrade, as [one beside a silent node](paused-node-harms-version-4.md) does, and at the same cost.
+`ForcedAtVersion4Test.butOneWhoseSurvivorMissedAMoveDoes` shows it on whole nodes, and `oneThatNamesOnlyStoppedNodesDoesNot` that other orders in a grown cluster stay at version 4.
+
+**What was turned down.** Looking again at `finalize` would answer the opening as a replay until then, and pay twice if the operator had transferred the amount. Holding the shard back until `finalize` would keep it down until its lost nodes had been replaced.

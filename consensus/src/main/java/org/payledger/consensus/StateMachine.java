@@ -75,6 +75,11 @@ public interface StateMachine<A> {
         return Long.MAX_VALUE;
     }
 
+    /** Whether a forced quorum on this state may lose something that the rules of 0.4.0 could not mend. */
+    default boolean needsLatestRules() {
+        return false;
+    }
+
     /** Whether a forced quorum must ask {@link #countKept} before it commits entries. */
     default boolean checksTails() {
         return false;

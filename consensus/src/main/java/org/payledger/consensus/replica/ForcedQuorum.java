@@ -258,7 +258,8 @@ final class ForcedQuorum {
     private boolean mustFinalize(Notice open, Run<?> run) {
         Position last = run.raft.log().last();
         return site.roster().isUnfinalized()
-                && (open.namesSilentNode() || (last.hash() == 0 && !last.isFounding()));
+                && (open.namesSilentNode() || (last.hash() == 0 && !last.isFounding())
+                        || run.tail.machine().needsLatestRules());
     }
 
     private void hear(Notice open, Run<?> run, int node, Verdict verdict, boolean binding) {

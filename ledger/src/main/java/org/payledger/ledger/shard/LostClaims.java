@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Hashes;
@@ -90,6 +91,12 @@ public final class LostClaims {
     /** Whether to put off whatever would spend, refuse or hand over on the strength of rows that may lack something. */
     boolean holdsBack() {
         return !isSound() && header.follows(RuleVersion.V0_5);
+    }
+
+    /** A home that has yet to be mended may lack some of its parts, and so would show a wrong balance. */
+    Reply asSoundHome(int slot, Supplier<Reply> answer) {
+        if (!territory.owns(slot)) return territory.moved(slot);
+        return isSound() ? answer.get() : doubts();
     }
 
     Reply setRegister(Command.SetRegister command) {

@@ -253,6 +253,11 @@ public final class Shard {
         return replyHash.take();
     }
 
+    /** The slots that it owns, and where it last knew the others to be. */
+    public SlotMap slots() {
+        return territory.map();
+    }
+
     /** How many forced quorums the entries so far have told of. */
     public int forcedQuorums() {
         return lost.forcedQuorums();
@@ -346,12 +351,6 @@ public final class Shard {
     private Reply asUndoubtedHome(String account, Supplier<Reply> command) {
         boolean waits = (header.follows(RuleVersion.V0_4) && lost.inDoubt()) || lost.holdsBack();
         return waits ? lost.doubts() : mending.asHome(account, command);
-    }
-
-    /** A home that has yet to be mended may lack some of its parts, and so would show a wrong balance. */
-    private Reply asSoundHome(int slot, Supplier<Reply> answer) {
-        if (!territory.owns(slot)) return territory.moved(slot);
-        return lost.isSound() ? answer.get() : lost.doubts();
     }
 
     private Reply apply(Command command) {
@@ -463,9 +462,9 @@ public final class Shard {
             case Query.HomeOf(String id, long asOf, var anyway) when asOf == 0 ->
                 anyway != null ? moves.lastHome(id) : territory.asHome(id, () -> accounts.home(id, 0));
             case Query.HomeOf(String id, long asOf, _) ->
-                asSoundHome(SlotMap.slotOf(id), () -> accounts.home(id, asOf));
+                lost.asSoundHome(SlotMap.slotOf(id), () -> accounts.home(id, asOf));
             case Query.PartOf(String id) -> spans.part(id);
-            case Query.OutlineOf(String id) -> asSoundHome(SlotMap.slotOf(id), () -> accounts.outline(id));
+            case Query.OutlineOf(String id) -> lost.asSoundHome(SlotMap.slotOf(id), () -> accounts.outline(id));
             case Query.SharesOf(List<String> ids) -> spans.shares(ids);
             case Query.Find(TransactionId id) ->
                 journal.has(id) ? new Reply.Located(id.position(), true) : Reply.ABSENT;
@@ -473,7 +472,7 @@ public final class Shard {
             case Query.FindKey find -> keyed.lookUp(find);
             case Query.ClaimOf(long keyPrefix) -> keyed.claimOf(keyPrefix);
             case Query.BalanceAt balance -> accounts.balanceAt(balance);
-            case Query.Homes homes -> asSoundHome(homes.slot(), () -> accounts.homes(homes));
+            case Query.Homes homes -> lost.asSoundHome(homes.slot(), () -> accounts.homes(homes));
             case Query.Entries entries -> accounts.entries(entries);
             case Query.Records(long position, long time, int limit) -> journal.after(position, time, limit);
             case Query.Timeline timeline -> journal.timeline(timeline);

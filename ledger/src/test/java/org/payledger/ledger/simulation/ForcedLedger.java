@@ -39,6 +39,7 @@ abstract class ForcedLedger {
     final SimulatedShard loser = world.shards.get(LOSER);
     final String ann = account("ann", SURVIVOR);
     final String shop = account("shop", LOSER);
+    final AccountDefinition bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
     final String key = key("order");
     final Order payment = new Order.Payment(ann, shop, 100, 0, USD, Metadata.NONE);
     final Order deposit = new Order.Transfer("funding:USD", shop, 5, USD, Metadata.NONE);
@@ -58,7 +59,7 @@ abstract class ForcedLedger {
         assertThat(loser.entries()).isGreaterThan(surviving);
         world.setDate(LOSER, 0);
         loser.loseAllBut(surviving);
-        mendBesideASilentNode();
+        mendAndFinalize();
         TransactionId paid = applied(key, payout);
         port.resume();
         assertThat(((Outcome.Applied<Recorded>) world.await(held)).value().id()).isEqualTo(paid);
@@ -74,7 +75,7 @@ abstract class ForcedLedger {
         var page = (Reply.Parcels) world.send(THIRD, new Command.Pack(back, new byte[0]));
         loser.loseAllBut(surviving);
         world.shards.get(THIRD).loseAllBut(0);
-        mendBesideASilentNode();
+        mendAndFinalize();
         applied(key, payment);
         world.send(LOSER, new Command.Unpack(back, page.parcels()));
         assertThat(balance(shop)).isEqualTo(100);
@@ -110,7 +111,7 @@ abstract class ForcedLedger {
     }
 
     /** The order takes its survivor to the latest rules. The other shards hear of that only after a while. */
-    void mendBesideASilentNode() {
+    void mendAndFinalize() {
         world.shards.stream().filter(SimulatedShard::wasForced).forEach(shard -> shard.version = RuleVersion.LATEST);
         mend();
         boolean allHaveHeard = world.shards.stream().allMatch(shard -> shard.version == RuleVersion.LATEST);

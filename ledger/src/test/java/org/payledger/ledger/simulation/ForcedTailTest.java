@@ -23,9 +23,6 @@ import org.payledger.ledger.shard.RuleVersion;
 
 /** The survivor's log ends with a request that took one step, and the lost replicas went on to give slots away. */
 final class ForcedTailTest extends ForcedLedger {
-    private final AccountDefinition bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50,
-            0);
-
     @Test
     void whatADeposedLeaderPaidIsReplayedAfterTheOthersMovedItsKey() {
         payOnDeposedLeaderAndMoveKey(RuleVersion.V0_5);

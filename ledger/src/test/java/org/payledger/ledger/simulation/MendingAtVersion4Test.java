@@ -3,9 +3,6 @@ package org.payledger.ledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.payledger.ledger.model.AccountDefinition;
-import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.RuleVersion;
@@ -35,15 +32,14 @@ final class MendingAtVersion4Test extends ForcedLedger {
         holdBackAPageOfAMove(RuleVersion.V0_4);
     }
 
+    /** Its survivor has missed a move, so the order finalizes. */
     @Test
-    @ExpectedToFail(value = "version 4 has no command that opens an account again", withExceptions = AssertionError.class)
     void anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain() {
         open(RuleVersion.V0_4);
-        var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
         loser.loseAllBut(surviving);
-        mend();
+        mendAndFinalize();
         world.await(gateway.createAccount(bob));
         assertThat(balance(bob.id())).isEqualTo(50);
     }

@@ -127,12 +127,7 @@ final class MendingTest extends ForcedLedger {
     @EnumSource(names = {"V0_4", "V0_5"})
     void aRefundThatNamedALostIdIsReplayed(RuleVersion version) {
         open(version);
-        List<Integer> backup = world.shards.stream().map(SimulatedShard::entries).toList();
-        TransactionId lost = applied(key, payment);
-        IntStream.range(0, backup.size()).forEach(shard -> world.shards.get(shard).goBackTo(backup.get(shard)));
-        world.pass(2 * SECOND);
-        applied(key, payment);
-        surviving = loser.entries();
+        TransactionId lost = payAgainAfterARestore();
         Order refund = new Order.Refund(lost, "", 10, Metadata.NONE);
         TransactionId refunded = applied(key("refund"), refund);
         loser.loseAllBut(surviving);
@@ -146,17 +141,13 @@ final class MendingTest extends ForcedLedger {
     @ValueSource(longs = {10, 101})
     void itsKeyStillTakesItIfTheReplacementIsLostToo(long amount) {
         open(RuleVersion.LATEST);
-        List<Integer> backup = world.shards.stream().map(SimulatedShard::entries).toList();
-        TransactionId lost = applied(key, payment);
-        IntStream.range(0, backup.size()).forEach(shard -> world.shards.get(shard).goBackTo(backup.get(shard)));
-        world.pass(2 * SECOND);
-        applied(key, payment);
-        surviving = loser.entries();
+        int unpaid = world.shards.get(SURVIVOR).entries();
+        TransactionId lost = payAgainAfterARestore();
         Order refund = new Order.Refund(lost, "", amount, Metadata.NONE);
         Outcome<Recorded> first = world.await(gateway.submit(key("refund"), refund));
         loser.loseAllBut(surviving);
         mend();
-        world.shards.get(SURVIVOR).loseAllBut(backup.get(SURVIVOR));
+        world.shards.get(SURVIVOR).loseAllBut(unpaid);
         mend();
         applied(key, payment);
         Outcome<Recorded> again = world.await(gateway.submit(key("refund"), refund));
@@ -206,14 +197,15 @@ final class MendingTest extends ForcedLedger {
     @Test
     void anAccountThatCameBackBareTakesItsDefinitionAgain() {
         open(RuleVersion.LATEST);
-        var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 20);
-        world.await(gateway.createAccount(bob));
-        applied(key, new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
+        var borrower = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 20);
+        world.await(gateway.createAccount(borrower));
+        applied(key, new Order.Transfer(ann, borrower.id(), 7, USD, Metadata.NONE));
         loser.loseAllBut(surviving);
         mend();
-        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
-        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, true));
-        assertThat(world.await(gateway.account(bob.id())).orElseThrow().available().longValueExact()).isEqualTo(77);
+        assertThat(world.await(gateway.createAccount(borrower))).isEqualTo(new Outcome.Applied<>(borrower, false));
+        assertThat(world.await(gateway.createAccount(borrower))).isEqualTo(new Outcome.Applied<>(borrower, true));
+        assertThat(world.await(gateway.account(borrower.id())).orElseThrow().available().longValueExact())
+                .isEqualTo(77);
     }
 
     @Test
@@ -222,24 +214,21 @@ final class MendingTest extends ForcedLedger {
         var kept = new AccountDefinition(account("cy", LOSER), AccountKind.CUSTOMER, USD, 30, 0);
         world.await(gateway.createAccount(kept));
         surviving = loser.entries();
-        var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 20);
-        world.await(gateway.createAccount(bob));
+        var borrower = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 20);
+        world.await(gateway.createAccount(borrower));
         move(SlotMap.slotOf(kept.id()), THIRD);
-        move(SlotMap.slotOf(bob.id()), THIRD);
+        move(SlotMap.slotOf(borrower.id()), THIRD);
         world.await(world.newGateway().submit("{" + ann + "}spent",
-                new Order.Transfer(bob.id(), ann, 60, USD, Metadata.NONE)));
+                new Order.Transfer(borrower.id(), ann, 60, USD, Metadata.NONE)));
         // With no committed time known, the opening that survives is looked for too.
         loser.loseAllBut(surviving);
-        tend(IntStream.range(0, world.shards.size()).mapToObj(shard -> {
-            Janitor janitor = new Janitor(gateway, shard);
-            janitor.noteForcedQuorums(shard == LOSER ? 1 : 0);
-            return janitor;
-        }).toList());
+        mendWithNoCommittedTime(1);
         assertThat(world.await(gateway.createAccount(kept))).isEqualTo(new Outcome.Applied<>(kept, true));
-        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, false));
-        assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, true));
+        assertThat(world.await(gateway.createAccount(borrower))).isEqualTo(new Outcome.Applied<>(borrower, false));
+        assertThat(world.await(gateway.createAccount(borrower))).isEqualTo(new Outcome.Applied<>(borrower, true));
         mend();
-        assertThat(world.await(gateway.account(bob.id())).orElseThrow().available().longValueExact()).isEqualTo(10);
+        assertThat(world.await(gateway.account(borrower.id())).orElseThrow().available().longValueExact())
+                .isEqualTo(10);
         assertThat(balance(kept.id())).isEqualTo(30);
     }
 
@@ -247,7 +236,6 @@ final class MendingTest extends ForcedLedger {
     @ValueSource(booleans = {false, true})
     void andOnceMoreIfThatOpeningIsLostToo(boolean isLost) {
         open(RuleVersion.LATEST);
-        var bob = new AccountDefinition(account("bob", LOSER), AccountKind.CUSTOMER, USD, 50, 0);
         world.await(gateway.createAccount(bob));
         applied(key, new Order.Transfer(ann, bob.id(), 7, USD, Metadata.NONE));
         loser.loseAllBut(surviving);
@@ -260,11 +248,7 @@ final class MendingTest extends ForcedLedger {
         loser.loseAllBut(surviving);
         world.checkTail(LOSER, known);
         // With no committed time known, an opening that survives is looked for too.
-        tend(IntStream.range(0, world.shards.size()).mapToObj(shard -> {
-            Janitor janitor = new Janitor(gateway, shard);
-            janitor.noteForcedQuorums(shard == LOSER ? 2 : 0);
-            return janitor;
-        }).toList());
+        mendWithNoCommittedTime(2);
         assertThat(world.await(gateway.createAccount(bob))).isEqualTo(new Outcome.Applied<>(bob, !isLost));
         assertThat(balance(bob.id())).isEqualTo(58);
     }
@@ -346,6 +330,25 @@ final class MendingTest extends ForcedLedger {
         mend();
         assertThat(applied(key, payment)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(100);
+    }
+
+    /** Returns the id that the payment had before. */
+    private TransactionId payAgainAfterARestore() {
+        List<Integer> backup = world.shards.stream().map(SimulatedShard::entries).toList();
+        TransactionId lost = applied(key, payment);
+        IntStream.range(0, backup.size()).forEach(shard -> world.shards.get(shard).goBackTo(backup.get(shard)));
+        world.pass(2 * SECOND);
+        applied(key, payment);
+        surviving = loser.entries();
+        return lost;
+    }
+
+    private void mendWithNoCommittedTime(int forcedQuorums) {
+        tend(IntStream.range(0, world.shards.size()).mapToObj(shard -> {
+            Janitor janitor = new Janitor(gateway, shard);
+            janitor.noteForcedQuorums(shard == LOSER ? forcedQuorums : 0);
+            return janitor;
+        }).toList());
     }
 
     private void payUnderATagOfTheFirstReleases(String tag) {

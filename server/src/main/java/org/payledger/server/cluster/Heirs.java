@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,36 +24,46 @@ record Heirs(ClusterContext node) implements Tails {
     }
 
     @Override
-    public CompletableFuture<Integer> countKept(Tail tail) {
-        return Chore.DONE.thenComposeAsync(_ -> knowsEveryFounding(), node.loop())
-                .thenCompose(knows -> countKept(tail, knows));
-    }
-
-    /** A node that is leaving is not told when a shard is founded. Every node that stays is, before any slot moves there. */
-    private CompletableFuture<Boolean> knowsEveryFounding() {
+    public boolean missesMoves(int shard, SlotMap own) {
+        if (!areChecked()) return false;
         ClusterMap map = node.map();
-        if (!RollCall.mayPassBy(map, node.self())
-                || IntStream.range(0, map.placements().size()).allMatch(map::isFounded))
-            return completedFuture(true);
-        var knows = new CompletableFuture<Boolean>();
-        CompletableFuture.allOf(map.members().stream().map(Member::id).filter(other -> !RollCall.mayPassBy(map, other))
-                .map(other -> node.gossip().askReport(other)
-                        .thenCompose(report -> report.filter(NodeReport::remembersRollCalls).isEmpty()
-                                ? Chore.DONE
-                                : node.gossip().catchUpWith(other).thenRun(() -> {
-                                    if (!RollCall.mayPassBy(node.map(), other)) knows.complete(true);
-                                })))
-                .toArray(CompletableFuture<?>[]::new)).whenComplete((_, _) -> knows.complete(false));
-        return knows;
+        SlotMap grown = SlotMove.afterAll(map.slotsAfterMove(), map.placements().size());
+        return Stream.concat(own.ranges().stream(), grown.ranges().stream()).map(SlotMap.Range::from)
+                .anyMatch(slot -> (own.shardOf(slot) == shard) != (grown.shardOf(slot) == shard));
     }
 
-    private CompletableFuture<Integer> countKept(Tail tail, boolean knowsEveryFounding) {
+    @Override
+    public CompletableFuture<Integer> countKept(Tail tail) {
+        return Chore.DONE.thenComposeAsync(_ -> catchUp(), node.loop())
+                .thenCompose(reports -> countKept(tail, reports));
+    }
+
+    /** If this node may have missed a founding, takes in the maps of the others, and gives the reports of those. */
+    private CompletableFuture<List<NodeReport>> catchUp() {
+        ClusterMap map = node.map();
+        if (Vouchers.unsure(map, node.self()).isEmpty()) return completedFuture(List.of());
+        List<CompletableFuture<Optional<NodeReport>>> reports = map.present().stream().map(Member::id)
+                .filter(other -> other != node.self())
+                .map(other -> node.gossip().askReport(other)
+                        .thenCompose(report -> report.isEmpty()
+                                ? completedFuture(report)
+                                : node.gossip().catchUpWith(other).thenApply(_ -> report))
+                        .exceptionally(_ -> Optional.empty()))
+                .toList();
+        return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> reports.stream().flatMap(report -> report.join().stream()).toList());
+    }
+
+    private CompletableFuture<Integer> countKept(Tail tail, List<NodeReport> reports) {
         ClusterMap map = node.map();
         int shard = tail.shard();
         SlotMap next = map.slotsAfterMove();
         SlotMap grown = SlotMove.afterAll(next, map.placements().size());
+        List<Integer> unsure = Vouchers.unsure(map, node.self());
+        var vouchers = new Vouchers(map, reports);
         List<Integer> later = IntStream.range(shard + 1, map.placements().size())
-                .filter(other -> map.isFounded(other) || !knowsEveryFounding).boxed().toList();
+                .filter(other -> map.isFounded(other) || (unsure.contains(other) && !vouchers.speakFor(other))).boxed()
+                .toList();
         return node.register().gateway.call(ledger -> TailCheck.countKept(ledger, tail, slot -> {
             int last = grown.shardOf(slot);
             if (last < shard) return Stream.concat(Stream.of(last), later.stream()).toList();

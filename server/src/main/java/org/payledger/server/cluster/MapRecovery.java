@@ -63,9 +63,7 @@ public final class MapRecovery {
 
     private CompletableFuture<Void> ask(ClusterMap map, Census census) {
         List<Integer> others = IntStream.range(1, map.placements().size()).filter(map::isFounded).boxed().toList();
-        List<Integer> unheard = RollCall.mayPassBy(map, node.self())
-                ? IntStream.range(1, map.placements().size()).filter(shard -> !map.isFounded(shard)).boxed().toList()
-                : List.of();
+        List<Integer> unheard = Vouchers.unsure(map, node.self());
         List<Integer> nodes = others.isEmpty() && unheard.isEmpty()
                 ? List.of()
                 : map.members().stream().map(Member::id).toList();
@@ -74,16 +72,12 @@ public final class MapRecovery {
                     .filter(report -> report.replicas().stream().anyMatch(NodeReport.Replica::leads)).toList();
             Set<Integer> led = leaders.stream().flatMap(report -> report.replicas().stream())
                     .filter(NodeReport.Replica::leads).map(NodeReport.Replica::shard).collect(Collectors.toSet());
-            // Those shards may have been founded without this node's knowledge, but not without that of one that is staying.
-            List<NodeReport> staying = reports.stream()
-                    .filter(report -> !unheard.isEmpty() && !RollCall.mayPassBy(map, report.node())
-                            && report.remembersRollCalls())
-                    .toList();
+            var vouchers = new Vouchers(map, reports);
             awaited = Stream.concat(others.stream().filter(shard -> !led.contains(shard)),
-                    staying.isEmpty() ? unheard.stream() : Stream.empty()).toList();
+                    unheard.stream().filter(shard -> !vouchers.speakFor(shard))).toList();
             if (!awaited.isEmpty()) return DONE;
-            return CompletableFuture.allOf(Stream.concat(leaders.stream(), staying.stream()).map(NodeReport::node)
-                    .distinct().map(node.gossip()::catchUpWith)
+            return CompletableFuture.allOf((unheard.isEmpty() ? leaders : reports).stream().map(NodeReport::node)
+                    .map(node.gossip()::catchUpWith)
                     .toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
                         // A later map may have more shards, so the next round starts from that.
                         if (node.maps().recovered(map)) LOG.info("The cluster map has been recovered");

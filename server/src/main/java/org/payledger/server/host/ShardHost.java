@@ -456,6 +456,12 @@ public final class ShardHost {
         }
 
         @Override
+        public boolean needsLatestRules() {
+            ShardState.Open open = state.ifOpen();
+            return open != null && tails.missesMoves(number(), open.shard().slots());
+        }
+
+        @Override
         public CompletableFuture<Integer> countKept(List<ByteBuffer> tail) {
             return state.rehearse(tail).thenCompose(tails::countKept);
         }

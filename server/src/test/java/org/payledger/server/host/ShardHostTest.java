@@ -277,6 +277,11 @@ class ShardHostTest {
         }
 
         @Override
+        public boolean missesMoves(int shard, SlotMap own) {
+            return false;
+        }
+
+        @Override
         public CompletableFuture<Integer> countKept(Tail tail) {
             throw new AssertionError("nothing is forced here");
         }

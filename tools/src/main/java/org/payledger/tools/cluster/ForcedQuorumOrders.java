@@ -3,6 +3,7 @@ package org.payledger.tools.cluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -88,7 +89,7 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         var orders = new ForcedQuorumOrders(directory, node, map, operators.map(Maps::text).orElse(null), shards,
                 named);
         List<Integer> gone = orders.gone();
-        if (map.clusterVersion() == ClusterVersions.FIRST) orders.lookForSilent(gone, say);
+        if (map.clusterVersion() == ClusterVersions.FIRST) orders.warnOfFinalizing(gone, say);
         if (shards.contains(0)) say.accept(RescueKey.leaveWith(directory, mapFile));
         String pid = Long.toString(process.pid());
         Path note = directory.orderedPid();
@@ -110,11 +111,16 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 + (beside.holdsCluster() ? "." : ", and add it to the urls in cluster.json.");
     }
 
-    private void lookForSilent(List<Integer> gone, Consumer<String> say) throws InterruptedException {
+    private void warnOfFinalizing(List<Integer> gone, Consumer<String> say) throws InterruptedException {
         silent = silent(gone.stream().map(map::member).filter(member -> !hasLostItsAddress(member)).toList());
         if (!silent.isEmpty()) {
             say.accept("The nodes " + silent + " may only be paused, and cluster version 4 has no defence against that."
                     + " Unless they answer, this order also finalizes the upgrade, and every node that runs must have this release.");
+        }
+        if (map.placements().size() > map.genesis().shards()) {
+            say.accept(
+                    "If this node's replica has not seen the end of the latest growth, cluster version 4 cannot mend its loss."
+                            + " This order then also finalizes the upgrade, and every node that runs must have this release.");
         }
     }
 
@@ -145,11 +151,20 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
         for (Map.Entry<Integer, Integer> before : forcedBefore.entrySet()) {
             int shard = before.getKey();
             if (Consensus.forcedQuorums(directory.consensus(), shard) > before.getValue()) continue;
-            Consensus.forceQuorum(directory.consensus(), shard,
+            leave(directory, shard,
                     new ForceOrder(gone, map.isFounding(shard), watched.toMillis(), operatorsMap, silent));
             given = true;
         }
         return given;
+    }
+
+    static void leave(NodeDirectory directory, int shard, ForceOrder order) throws IOException {
+        try {
+            Consensus.forceQuorum(directory.consensus(), shard, order);
+        } catch (NoSuchFileException _) {
+            throw new CommandFailure("this node's replica of shard " + shard
+                    + " holds nothing, so give the order on another or restore a backup");
+        }
     }
 
     @Override

@@ -8,12 +8,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.payledger.consensus.ForceOrder;
 import org.payledger.net.Address;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.config.NodeDirectory;
 
 /** Which nodes the command takes for gone, by what their ports show. */
 class ForcedQuorumOrdersTest {
@@ -32,6 +36,13 @@ class ForcedQuorumOrdersTest {
     void takePorts() throws IOException {
         listening.bind(ANY_PORT);
         refusing.bind(ANY_PORT);
+    }
+
+    @Test
+    void anEmptyReplicaIsSaidToHoldNothing(@TempDir Path directory) {
+        var order = new ForceOrder(NODE, false, null, null);
+        assertThatThrownBy(() -> ForcedQuorumOrders.leave(new NodeDirectory(directory), 1, order))
+                .hasMessageContaining("replica of shard 1 holds nothing");
     }
 
     @Test

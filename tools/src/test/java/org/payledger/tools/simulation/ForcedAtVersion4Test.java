@@ -12,12 +12,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.server.cluster.SlotMove;
 import org.payledger.server.host.ShardHost;
 import org.payledger.simulator.SimulatedProcess;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Pay;
+import org.payledger.tools.chaos.history.Operation.ReadAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
+import org.payledger.tools.chaos.history.Views;
 
 /** Shard 1, on the nodes 3, 4 and 5, loses two of them in a cluster that has not been finalized. */
 final class ForcedAtVersion4Test {
@@ -73,6 +76,37 @@ final class ForcedAtVersion4Test {
             LOST.forEach(script::start);
             script.awaitWell();
             assertThat(script.cluster.map().clusterVersion()).isEqualTo(4);
+        }
+    }
+
+    /** Version 4 could not pay the opening balance again, since the account's definition survives on the third shard. */
+    @Test
+    void butOneWhoseSurvivorMissedAMoveDoes() {
+        try (var script = twoShards()) {
+            Cluster cluster = script.cluster;
+            IntStream.range(6, 9).forEach(id -> script.add(0, id, null));
+            script.awaitWell();
+            SlotMap before = cluster.map().slots();
+            SlotMap after = SlotMove.afterAll(before, 3);
+            var bob = new OpenAccount(
+                    Script.accountIn("bob", slot -> before.shardOf(slot) == 1 && after.shardOf(slot) == 2), "customer",
+                    "USD", 50, 0);
+            script.kill(3);
+            script.callers.await(bob);
+            script.add(0, 9, 3);
+            script.awaitWell();
+            script.change(0, map -> map.withShards(3));
+            script.awaitWell();
+            List<Integer> lost = cluster.map().holdersOf(1);
+            lost.forEach(script::kill);
+            script.start(3);
+            script.forceWithMap(3, 1);
+            lost.forEach(script::start);
+            script.awaitWell();
+            script.callers.await(bob);
+            assertThat(script.callers.await(new ReadAccount(bob.id(), null)).as(Views.Account.class).balance())
+                    .isEqualTo(50);
+            assertThat(cluster.map().clusterVersion()).isEqualTo(5);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.payledger.server.auth.KeyReview;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Member;
 import org.payledger.server.cluster.SlotMove;
+import org.payledger.simulator.disk.SimulatedDisk;
 import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.ReadAccount;
@@ -284,13 +286,36 @@ final class ForcedMapTest {
         });
     }
 
+    /** Such a node takes its map for whole, as does one of 0.4.0 on an empty disk. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesANodeOnAnOldCopyOfItsDisk(boolean isAFounder) {
+        Map<Integer, SimulatedDisk.Snapshot> copies = new HashMap<>();
+        forceADrainedNode(true,
+                cluster -> cluster.ids().forEach(id -> copies.put(id, cluster.machine(id).disk().snapshot())),
+                script -> {
+                    List<Integer> founders = script.cluster.map().holdersOf(1);
+                    int old = IntStream.of(0, 1, 3, 4, 5).filter(id -> founders.contains(id) == isAFounder).max()
+                            .orElseThrow();
+                    script.cluster.machine(old).disk().restore(requireNonNull(copies.get(old)));
+                    script.start(old);
+                    script.forceWithMap(2, 0);
+                });
+    }
+
     private static void forceADrainedNode(boolean commandInterrupted, Consumer<Script> order) {
+        forceADrainedNode(commandInterrupted, _ -> {}, order);
+    }
+
+    private static void forceADrainedNode(boolean commandInterrupted, Consumer<Cluster> beforeTheGrowth,
+            Consumer<Script> order) {
         try (var script = new Script(1)) {
             openAccounts(script);
             script.kill(2);
             script.addACell();
             script.cluster.demand("the new nodes", () -> script.cluster.map().present().stream()
                     .allMatch(node -> node.state() == Member.State.ACTIVE));
+            beforeTheGrowth.accept(script.cluster);
             ClusterMap ordered = script.change(0, map -> map.draining(2).withShards(2));
             script.awaitWell();
             if (commandInterrupted) script.recorded = ordered;

@@ -1,0 +1,31 @@
+package org.payledger.server.cluster;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Whose word a survivor that was leaving may take that a new shard never started. The {@link RollCall} passes it by, and tells every
+ * node that stays. But one of those may run on an old copy of its disk, so the shard's own founders must answer too.
+ *
+ * @param reports of the nodes that answer
+ */
+record Vouchers(ClusterMap map, List<NodeReport> reports) {
+    /** The shards that may have been founded without a node's knowledge. */
+    static List<Integer> unsure(ClusterMap map, int node) {
+        return RollCall.mayPassBy(map, node)
+                ? IntStream.range(0, map.placements().size()).filter(shard -> !map.isFounded(shard)).boxed().toList()
+                : List.of();
+    }
+
+    /** Whether one of their maps shows it if the shard was founded, unless most of its founders' disks are lost or have gone back. */
+    boolean speakFor(int shard) {
+        Placement placement = map.placements().get(shard);
+        // Those that held shard 0 may be the very nodes whose loss the order is for.
+        List<Integer> founders = (placement.holders().isEmpty() ? placement.goal() : placement.holders()).stream()
+                .filter(founder -> !map.placements().getFirst().members().contains(founder)).toList();
+        long answering = reports.stream().map(NodeReport::node).filter(founders::contains).count();
+        return answering >= Math.min(founders.size(), map.replicas() / 2 + 1)
+                && reports.stream()
+                        .anyMatch(report -> !RollCall.mayPassBy(map, report.node()) && report.remembersRollCalls());
+    }
+}
