@@ -1,15 +1,11 @@
 package org.payledger.tools.cluster;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
@@ -49,7 +45,6 @@ public record ClusterDirectory(Path root) {
         void write(int shard, Path directory) throws IOException;
     }
 
-    private static final Pattern DRAFT = Pattern.compile("\\.draft-([0-9]{1,18})-[0-9]+");
     private static final String AUTHORITY = "ca.pem";
     private static final NodeConfig.TlsFiles TLS_FILES = new NodeConfig.TlsFiles(AUTHORITY, "node.pem", "node.key");
 
@@ -118,11 +113,9 @@ public record ClusterDirectory(Path root) {
         Site.requireDistinct(sites);
         new TemporaryCluster(root).refuseIfLeftOver();
         createPrivately(root);
+        if (!holdsCluster()) Draft.clearAbandoned(this);
         if (holdsCluster() || !nodes().isEmpty())
             throw new CommandFailure(root + " already holds a cluster, or part of one");
-        for (Path entry : Disk.list(root)) {
-            if (isAbandonedDraft(entry)) Disk.deleteTree(entry);
-        }
         ClusterMap map = empty;
         for (Site site : sites)
             map = map.adding(site.url(security.tls()), site.peer(), site.zone(), null);
@@ -130,51 +123,17 @@ public record ClusterDirectory(Path root) {
         var access = new Access(map.members().stream().map(Member::url).toList(), Secrets.newApiKey(),
                 Secrets.newWebhookSecret(),
                 security.tls() ? AUTHORITY : null);
-        var draft = new ClusterDirectory(
-                Files.createTempDirectory(root, ".draft-" + ProcessHandle.current().pid() + "-"));
-        try {
-            draft.write(map, sites, access, security, jvmOptions);
-            ConfigFiles.write(draft.root.resolve(OperatorsMap.FILE_NAME), map);
+        try (Draft draft = Draft.begin(this)) {
+            ClusterDirectory files = draft.files();
+            files.write(map, sites, access, security, jvmOptions);
+            ConfigFiles.write(files.root.resolve(OperatorsMap.FILE_NAME), map);
             for (int shard = 0; shard < map.placements().size(); shard++)
-                draft.found(map, shard, seed);
-            Disk.syncTree(draft.root);
-            adopt(draft);
-        } finally {
-            Disk.deleteTree(draft.root);
+                files.found(map, shard, seed);
+            ConfigFiles.write(files.accessFile(), access);
+            draft.moveIntoPlace();
         }
-        // The file that says that there is a cluster must not reach the disk before the cluster does.
-        Disk.sync(root);
-        ConfigFiles.write(accessFile(), access);
         Disk.syncParents(root);
         return map;
-    }
-
-    /**
-     * Moves a draft's files here. The first node's directory goes first: no rename replaces a directory that holds something, so
-     * of two commands that write here at once, one alone gets any further. It replaces any map that an earlier cluster has left.
-     */
-    private void adopt(ClusterDirectory draft) throws IOException {
-        for (Path file : Disk.list(draft.root)) {
-            if (!file.endsWith(OperatorsMap.FILE_NAME) && Files.exists(root.resolve(file.getFileName()))
-                    && nodes().isEmpty())
-                throw new CommandFailure(root + " already has a file named " + file.getFileName());
-        }
-        try {
-            Files.move(draft.node(0).root(), node(0).root(), StandardCopyOption.ATOMIC_MOVE);
-        } catch (FileSystemException e) {
-            if (nodes().isEmpty()) throw e;
-            throw new CommandFailure(
-                    "another command has meanwhile written a cluster in " + root + ", and this one wrote nothing");
-        }
-        Files.deleteIfExists(root.resolve(OperatorsMap.FILE_NAME));
-        for (Path file : Disk.list(draft.root))
-            Files.move(file, root.resolve(file.getFileName()));
-    }
-
-    /** A command that was killed leaves its draft, which after a restore is as large as the ledger. No node has run on it. */
-    private static boolean isAbandonedDraft(Path entry) {
-        Matcher name = DRAFT.matcher(entry.getFileName().toString());
-        return name.matches() && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty();
     }
 
     /** Replaces the credentials of a cluster that has never run. Those that are null stay. */

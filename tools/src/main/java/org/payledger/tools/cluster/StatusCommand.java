@@ -6,13 +6,13 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.payledger.server.auth.Secrets;
 import org.payledger.server.http.Authenticator;
-
 import org.payledger.tools.cli.ClusterOptions;
 import org.payledger.tools.cli.CommandFailure;
 import org.payledger.tools.cli.Output;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** {@code payledger status}. */
 @Command(name = "status", description = "Show the nodes, the shards and any problems. Exits with 1 if there are some.")
@@ -26,8 +26,17 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         JsonNode status = cluster.client().get("/v1/status" + voucher(), "shards", "problems");
+        addWhatEarlierReleasesOmit(status);
         output.print(status, () -> print(status));
         return status.path("problems").isEmpty() ? 0 : 1;
+    }
+
+    /** Their nodes, which list nothing to do, see no problem in one that is catching up. An upgrade must wait for it. */
+    private static void addWhatEarlierReleasesOmit(JsonNode status) {
+        if (status.has("to_do") || !(status.path("problems") instanceof ArrayNode problems)) return;
+        status.path("nodes").valueStream().filter(node -> node.path("state").asString("").equals("catching_up"))
+                .forEach(node -> problems
+                        .add("Node " + node.path("id") + " has not caught up, or takes no requests yet."));
     }
 
     /** A node that reaches no shard cannot confirm the key, so one who has a node's directory vouches for it. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.server.cluster.ClusterMap;
 import org.payledger.server.cluster.Maps;
 import org.payledger.server.cluster.Member;
+import org.payledger.storage.files.Disk;
 
 /** These write files only. No node is started, and no address is dialled. */
 class InitCommandTest {
@@ -85,6 +86,35 @@ class InitCommandTest {
         Path map = Files.writeString(dir.resolve(OperatorsMap.FILE_NAME), "{}");
         assertThat(init(dir, MACHINES).status()).isZero();
         assertThat(Maps.read(map).members()).hasSize(3);
+    }
+
+    /** Leaves what a command leaves that is killed when only the first node's directory and the map are in place. */
+    private Path killWhileMoving() throws IOException {
+        assertThat(init(dir, MACHINES).status()).isZero();
+        List<String> between = Disk.list(dir).stream().map(file -> file.getFileName().toString())
+                .filter(name -> !name.equals("node-0") && !name.equals("cluster.json")).toList();
+        Path draft = Files.createDirectory(dir.resolve(".draft-" + Integer.MAX_VALUE + "-1"));
+        Files.write(draft.resolve(Draft.CONTENTS), between);
+        for (String name : List.of("node-1", "node-2", "cluster.json"))
+            Files.move(dir.resolve(name), draft.resolve(name));
+        return draft;
+    }
+
+    @Test
+    void canBeRunAgainIfItWasKilledAsItMovedItsFilesIntoPlace() throws IOException {
+        Path draft = killWhileMoving();
+        assertThat(init(dir, MACHINES).status()).isZero();
+        assertThat(draft).doesNotExist();
+        var cluster = new ClusterDirectory(dir);
+        assertThat(Maps.load(cluster.node(0)).current()).isEqualTo(Maps.load(cluster.node(2)).current());
+    }
+
+    @Test
+    void butNotIfANodeOfThoseHasRunSince() throws IOException {
+        killWhileMoving();
+        Path pid = Files.writeString(new ClusterDirectory(dir).node(0).pid(), "");
+        assertThat(init(dir, MACHINES).err()).contains("has been started");
+        assertThat(pid).exists();
     }
 
     @Test
