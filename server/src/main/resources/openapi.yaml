@@ -1338,6 +1338,7 @@ components:
             amount_captured: {type: integer, description: "The charge's running total."}
             amount_reinstated: {type: integer, description: "The dispute's running total."}
             refund_request: {type: string, description: The ledger's id of the refund that this one carries out.}
+            charge_amount: {type: integer, description: What the charge was made for.}
             charge_created: {type: string, format: date-time, description: When the processor made the charge.}
             trusted: {const: false, description: "Present if the account was not known to speak for the payment. Its facts then count only if another of them lacks this."}
         hold: {type: string}

@@ -16,5 +16,5 @@ public record Transaction(String id, String type, Instant time, List<Entry> entr
     public record Fact(String type, @Nullable String refund, @Nullable String dispute, @Nullable Long amount,
             @Nullable String charge, @Nullable String processorAccount, @Nullable Long amountCaptured,
             @Nullable Long amountReinstated, @Nullable String refundRequest, @Nullable Instant chargeCreated,
-            @Nullable Boolean trusted) {}
+            @Nullable Boolean trusted, @Nullable Long chargeAmount) {}
 }

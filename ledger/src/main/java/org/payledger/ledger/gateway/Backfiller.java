@@ -13,7 +13,7 @@ import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /** Carries out one shard's walk over its past from before cluster version 5. It may die at any step. */
-record Backfiller(Gateway gateway, int shard) {
+record Backfiller(Gateway gateway, int shard, FailedCharges charges) {
     private static final int SINCE_VERSION = 5;
 
     /** Does one page, and completes with whether there was one. */
@@ -26,6 +26,8 @@ record Backfiller(Gateway gateway, int shard) {
             return Futures.all(List.copyOf(byOwner.values()), this::remember)
                     .thenCompose(_ -> Futures.all(page.notices(),
                             again -> gateway.notices.deliver(again.payment(), again.notice(), Errands.ALWAYS)))
+                    .thenCompose(_ -> Futures.all(page.failed(),
+                            charge -> charges.review(gateway, charge).thenApply(_ -> true)))
                     .thenCompose(_ -> gateway.calls.write(shard, new Command.StepBackfill(page.from(), page.to())))
                     .thenApply(_ -> true);
         });

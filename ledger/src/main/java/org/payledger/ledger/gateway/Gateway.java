@@ -40,6 +40,7 @@ public final class Gateway {
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
 
     private static final int REGISTERS_SHARD = 0;
+    private static final int FIRST_VERSION_THAT_WITHDRAWS_BY_KEY = 5;
 
     final LedgerRules rules;
     final Calls calls;
@@ -182,6 +183,13 @@ public final class Gateway {
     /** Takes a matter that was flagged off the list, unless an operator has closed it. */
     public CompletableFuture<Void> withdraw(Anomaly.Kind kind, String subject, String detail) {
         return notices.withdraw(kind, subject, detail).thenRun(() -> {});
+    }
+
+    /** The same for a notice that was listed since its key had no payment. It does nothing before cluster version 5. */
+    public CompletableFuture<Void> withdrawUnmatched(String key, String detail) {
+        return clusterVersion() < FIRST_VERSION_THAT_WITHDRAWS_BY_KEY
+                ? completedFuture(null)
+                : notices.withdrawUnmatched(key, detail).thenRun(() -> {});
     }
 
     /** An id that was lost in a restore finds the transaction that its key has made since. */

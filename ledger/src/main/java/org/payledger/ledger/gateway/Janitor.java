@@ -64,6 +64,10 @@ public final class Janitor {
     private long soundMicros;
 
     public Janitor(Gateway gateway, int shard) {
+        this(gateway, shard, FailedCharges.UNKNOWN);
+    }
+
+    public Janitor(Gateway gateway, int shard, FailedCharges charges) {
         this.gateway = gateway;
         calls = gateway.calls;
         this.shard = shard;
@@ -77,7 +81,7 @@ public final class Janitor {
                 new Chore(cursor -> strayLinks.run().thenApply(_ -> cursor)),
                 new Chore(cursor -> flagOverdue().thenApply(_ -> cursor)),
                 new Chore(BACKFILL_PAGES_PER_RUN,
-                        _ -> new Backfiller(gateway, shard).step().thenApply(more -> new byte[more ? 1 : 0])),
+                        _ -> new Backfiller(gateway, shard, charges).step().thenApply(more -> new byte[more ? 1 : 0])),
                 new Chore(cursor -> finishMove().thenApply(_ -> cursor)),
                 new Chore(cursor -> reclaimer.run(forcedQuorums, soundMicros).thenApply(_ -> cursor)),
                 new Chore(cursor -> mender == null ? completedFuture(cursor) : mender.run().thenApply(_ -> cursor)));

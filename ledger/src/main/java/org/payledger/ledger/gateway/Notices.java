@@ -85,7 +85,13 @@ final class Notices {
 
     CompletableFuture<Reply> withdraw(Anomaly.Kind kind, String subject, String detail) {
         Command.Flag flag = flagOf(kind, subject, detail);
-        return calls.atOwner(SlotMap.slotOf(flag.subject()), shard -> calls.write(shard, new Command.Withdraw(flag)));
+        return calls.atOwner(SlotMap.slotOf(flag.subject()), shard -> calls.write(shard, new Command.Withdraw(flag, null)));
+    }
+
+    CompletableFuture<Reply> withdrawUnmatched(String key, String detail) {
+        int slot = KeyHash.of(sha256, key).slot();
+        Command withdraw = new Command.Withdraw(flagOf(Anomaly.Kind.UNMATCHED, key, detail), slot);
+        return calls.atOwner(slot, shard -> calls.write(shard, withdraw));
     }
 
     /** Lists the matters that a reply refers to other shards. Any other reply passes through. */

@@ -31,6 +31,11 @@ public record PaymentView(PaymentTotals totals, @Nullable Charge charge, List<Li
             this(fact, processorId, reported, reinstated, null);
         }
 
+        /** The id that it was reported under, if it has been. */
+        public String idAtProcessor() {
+            return processorId.isEmpty() ? fact.id() : processorId;
+        }
+
         /** Whether it is a refund that counts by the caller's word alone. */
         public boolean isWaiting() {
             return !reported && ended == null && fact.type() == Fact.Type.REFUND_SUCCEEDED;

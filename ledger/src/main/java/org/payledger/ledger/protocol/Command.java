@@ -83,9 +83,13 @@ public sealed interface Command {
     @Tag(106)
     record ForgetReferral(Referral referral) implements Command {}
 
-    /** Takes a matter off the list, unless an operator has closed it. */
+    /**
+     * Takes a matter off the list, unless an operator has closed it.
+     *
+     * @param keySlot the slot of the key that is its subject, if it is one
+     */
     @Tag(107)
-    record Withdraw(Flag flag) implements Command {}
+    record Withdraw(Flag flag, @Since(5) @Nullable Integer keySlot) implements Command {}
 
     /** To a home: adds a shard to the span. */
     @Tag(8)

@@ -8,6 +8,7 @@ import org.payledger.ledger.codec.Tag;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Entry;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Order;
@@ -204,10 +205,10 @@ public sealed interface Reply {
     @Tag(26)
     record Overdue(List<Long> positions, long upTo) implements Reply {}
 
-    /** A page of a shard's past: the uses of keys for their owners, and the notices to deliver again. */
+    /** A page of a shard's past: the uses of keys for their owners, the notices to deliver again, and the failed charges. */
     @Tag(170)
     @Since(5)
-    record Backfill(List<Parcel.OfUse> uses, List<Command.Deliver> notices, BackfillPlace from, BackfillPlace to)
+    record Backfill(List<Parcel.OfUse> uses, List<Command.Deliver> notices, List<Charge> failed, BackfillPlace from, BackfillPlace to)
             implements
                 Reply {}
 

@@ -103,10 +103,11 @@ final class Anomalies {
     }
 
     /** Replies with the shard to ask next, if the matter is not this one's. */
-    Reply unflag(Command.Flag flag) {
+    Reply unflag(Command.Withdraw command) {
+        Command.Flag flag = command.flag();
         withdraw(flag);
         referrals.delete(referralKey(flag));
-        int home = genesis.shardOf(SlotMap.slotOf(flag.subject()));
+        int home = genesis.shardOf(Objects.requireNonNullElse(command.keySlot(), SlotMap.slotOf(flag.subject())));
         return home == shard ? Reply.OK : new Reply.Moved(home);
     }
 

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.RecordHead;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.TransactionId;
@@ -19,8 +21,9 @@ import org.payledger.ledger.store.Table;
 
 /**
  * A walk over what a shard did before cluster version 5, for what that version's rules would have kept. It finds the uses
- * of keys, and the notices that now mean more. A janitor carries each page where it belongs before the walk goes on, and
- * all of that may be repeated. The claims come first, since they expire, and are all that is left of a key before 0.4.0.
+ * of keys, the notices that now mean more, and the failed charges. A janitor carries each page where it belongs before the walk
+ * goes on, and all of that may be repeated. The claims come first, since they expire, and are all that is left of a key
+ * before 0.4.0.
  */
 final class Backfill {
     private static final int ROWS_PER_PAGE = 2000;
@@ -105,17 +108,18 @@ final class Backfill {
         Rows.Page<ClaimRow> page = keys.claims.page(cursor, _ -> uses.areKept(), ROWS_PER_PAGE);
         List<Parcel.OfUse> found = page.rows().stream().filter(row -> row.value().claim().time() <= walk.since)
                 .map(row -> uses.old(RowKeys.keyOf(row.key()).prefix(), row.value().claim().time())).toList();
-        return new Reply.Backfill(found, List.of(), walk.place,
+        return new Reply.Backfill(found, List.of(), List.of(), walk.place,
                 new BackfillPlace(walk.place.round(), page.isLast() ? null : page.next(), 0));
     }
 
     private Reply records(Stored walk) {
         List<Parcel.OfUse> found = new ArrayList<>();
         List<Command.Deliver> notices = new ArrayList<>();
+        List<Charge> failed = new ArrayList<>();
         Effort effort = journal.effort();
         long position = walk.place.position();
         long end = Math.min(walk.lastPosition, position + ROWS_PER_PAGE);
-        while (position < end && notices.size() < NOTICES_PER_PAGE && !effort.isSpent()) {
+        while (position < end && notices.size() + failed.size() < NOTICES_PER_PAGE && !effort.isSpent()) {
             RecordHead head = journal.head(++position);
             if (head.isPayment && head.keyPrefix != KeyHash.NO_PREFIX && uses.areKept()) {
                 found.add(uses.old(head.keyPrefix, head.time));
@@ -125,10 +129,12 @@ final class Backfill {
                 TransactionId payment = recorded.resolve(reported.payment());
                 if (payments.meansMoreAtVersion5(payment.position(), reported.notice())) {
                     notices.add(new Command.Deliver(payment, reported.notice(), List.of()));
+                } else if (reported.notice() instanceof Notice.Failed(Charge charge) && !charge.id().isEmpty()) {
+                    failed.add(charge);
                 }
             }
         }
-        return new Reply.Backfill(found, notices, walk.place, new BackfillPlace(walk.place.round(), null, position));
+        return new Reply.Backfill(found, notices, failed, walk.place, new BackfillPlace(walk.place.round(), null, position));
     }
 
     private void save(Stored next) {

@@ -69,6 +69,12 @@ final class Binding {
                         && !attempt.charge().id().isEmpty());
     }
 
+    /** When the processor made the oldest of the slow charges that have not ended, or 0 if that is not known. */
+    long underWaySince() {
+        return attempts.stream().filter(attempt -> attempt.processing() && !attempt.failed() && isTrusted(attempt))
+                .mapToLong(attempt -> attempt.charge().created()).min().orElse(0);
+    }
+
     PaymentTotals totals() {
         long captured = captured();
         return new PaymentTotals(status(), state.confirmed() || captured == 0 ? 0 : Math.max(0, amount - captured),

@@ -1,5 +1,6 @@
 package org.payledger.ledger.shard;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.payledger.ledger.model.Anomaly;
@@ -23,6 +24,8 @@ final class OverduePayments {
     private static final int SLOW_CHARGE_FACTOR = 21;
     private static final int SLOW_CHARGES_PER_TICK = 200;
     private static final byte[] SLOW = {'s'};
+    /** Before the time at which a charge began, for a payment that has come due before that charge has. */
+    private static final byte[] LATER = {'t'};
 
     /** The payments that wait for a slow charge, oldest first. */
     private final Rows<Rows.Present> slow;
@@ -61,17 +64,47 @@ final class OverduePayments {
 
     /** Whether a tick would look at no payment. */
     boolean isIdle() {
-        return isFull() || slow.page(SLOW, key -> key[0] == SLOW[0], 0).isLast();
+        return isFull() || (first(SLOW, 0).isLast() && first(LATER, 0).isLast());
     }
 
     void flagSlowCharges() {
         if (isFull()) return;
-        for (Rows.Row<Rows.Present> row : slow.page(SLOW, key -> key[0] == SLOW[0], SLOW_CHARGES_PER_TICK).rows()) {
+        for (Rows.Row<Rows.Present> row : first(SLOW, SLOW_CHARGES_PER_TICK).rows()) {
             Recorded payment = journal.read(RowKeys.positionOf(row.key()));
-            if ((header.clock - payment.time()) / SLOW_CHARGE_FACTOR <= rules.pendingMicros()) return;
-            anomalies.raise(payment, Matter.stillProcessing(endedCharges(payment)));
-            slow.delete(row.key());
+            if (!isLongAgo(payment.time())) break;
+            review(payment, row.key());
         }
+        if (!header.follows(RuleVersion.V0_5)) return;
+        for (Rows.Row<Rows.Present> row : first(LATER, SLOW_CHARGES_PER_TICK).rows()) {
+            if (!isLongAgo(ByteBuffer.wrap(row.key()).getLong(LATER.length))) break;
+            review(journal.read(RowKeys.positionOf(row.key())), row.key());
+        }
+    }
+
+    private Rows.Page<Rows.Present> first(byte[] prefix, int limit) {
+        return slow.page(prefix, key -> key[0] == prefix[0], limit);
+    }
+
+    private boolean isLongAgo(long time) {
+        return (header.clock - time) / SLOW_CHARGE_FACTOR > rules.pendingMicros();
+    }
+
+    /** Lists a payment whose row has come due, unless its charge has ended or began later. */
+    private void review(Recorded payment, byte[] row) {
+        slow.delete(row);
+        if (header.follows(RuleVersion.V0_5)
+                && journal.sequel(payment.position()) instanceof Sequel.Totalled(PaymentState state, _)) {
+            Binding binding = new Binding(state, PaymentTerms.of(payment).amount());
+            if (!isSlow(binding)) return;
+            long began = binding.underWaySince();
+            // A date that is further ahead than the wait is long cannot be believed.
+            boolean believable = (began - header.clock) / SLOW_CHARGE_FACTOR <= rules.pendingMicros();
+            if (began > payment.time() && believable && !isLongAgo(began)) {
+                slow.put(RowKeys.timed(LATER, began, payment.position()), new Rows.Present());
+                return;
+            }
+        }
+        anomalies.raise(payment, Matter.stillProcessing(endedCharges(payment)));
     }
 
     /** Takes note of news of a payment. Version 4 wrote no row for a debit that follows a failed charge, so a repeat does. */

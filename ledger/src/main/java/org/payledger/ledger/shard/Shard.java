@@ -377,7 +377,7 @@ public final class Shard {
             case Command.NotifyUnknown(String id, Fact fact) ->
                 anomalies.flag(new Command.Flag(Anomaly.Kind.UNKNOWN_PAYMENT, id, Notice.of(fact).describe()));
             case Command.Flag flag -> anomalies.flag(flag);
-            case Command.Withdraw(Command.Flag flag) -> anomalies.unflag(flag);
+            case Command.Withdraw withdraw -> anomalies.unflag(withdraw);
             case Command.Refer(Referral referral) -> anomalies.accept(referral);
             case Command.ForgetReferral(Referral referral) -> anomalies.forget(referral);
             case Command.Unpark(KeyHash key, List<Fact> facts, boolean unmatched) -> {

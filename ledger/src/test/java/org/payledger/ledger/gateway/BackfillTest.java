@@ -54,7 +54,7 @@ final class BackfillTest extends LedgerScript {
         world.follow(RuleVersion.LATEST);
         IntStream.range(0, 4).forEach(shard -> world.send(shard, new Command.Tick()));
         while (world.await(gateway.status(3)).recordsToBackfill() != null)
-            world.await(new Backfiller(gateway, 3).step());
+            world.await(new Backfiller(gateway, 3, FailedCharges.UNKNOWN).step());
         world.await(gateway.moveSlots(SlotMap.SLOTS / 4, SlotMap.SLOTS / 2, 3));
         finalizeUpgrade();
         sweepAfter(33 * DAY);
@@ -101,7 +101,7 @@ final class BackfillTest extends LedgerScript {
                 SlotMap.SLOTS / 2, 3);
         Runnable goOn = world.await(copied);
         while (Objects.requireNonNull(world.await(gateway.status(0)).recordsToBackfill()) > 5000)
-            world.await(new Backfiller(gateway, 0).step());
+            world.await(new Backfiller(gateway, 0, FailedCharges.UNKNOWN).step());
         goOn.run();
         world.await(move);
         IntStream.range(0, 4).forEach(world::restart);
@@ -155,13 +155,6 @@ final class BackfillTest extends LedgerScript {
                 + " unrefund charge=c id=y amount=300; fail charge=c; succeed charge=d", null);
         assertThat(ledger.open()).extracting(listed -> listed.anomaly().detail().split(" counts| of", 2)[0])
                 .containsExactlyInAnyOrder("the recorded refund y", "the refund x");
-    }
-
-    /** Stripe has paid a refund out of the first charge. */
-    @Test
-    @ExpectedToFail(value = "only the charge's file knows of it", withExceptions = AssertionError.class)
-    void aRefundThatVersion4KeptFromTheLedgerIsListed() {
-        assertThat(across("succeed charge=c captured=1000; fail charge=c; succeed charge=d", null).open()).isNotEmpty();
     }
 
     private static OneShard across(String before, @Nullable String after) {

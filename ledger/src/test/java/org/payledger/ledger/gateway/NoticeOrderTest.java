@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Anomaly;
@@ -69,19 +70,15 @@ final class NoticeOrderTest {
     @Test
     @ExpectedToFail(value = "the fix is a rule of version 5", withExceptions = AssertionError.class)
     void aRefundThatFailedWithItsChargeStaysFailedAtVersion4() {
-        OneShard ledger = new OneShard();
-        ledger.version = RuleVersion.V0_4;
-        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT),
-                "ask amount=300; unrefund charge=c amount=300; " + REVIVING);
-        assertThat(ledger.balance("shop")).isEqualTo(1000);
+        assertThat(after(RuleVersion.V0_4, "ask amount=300; unrefund charge=c amount=300; " + REVIVING).balance("shop"))
+                .isEqualTo(1000);
     }
 
     @Test
     @ExpectedToFail(value = "its notice is just like the request's own", withExceptions = AssertionError.class)
     void aSeparateRefundIsNotTakenForARequestThatWaitsForItsNotice() {
-        OneShard ledger = new OneShard();
-        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT), "ask amount=300; refund id=separate amount=300");
-        assertThat(ledger.balance("shop")).isEqualTo(400);
+        assertThat(after(RuleVersion.LATEST, "ask amount=300; refund id=separate amount=300").balance("shop"))
+                .isEqualTo(400);
     }
 
     @ParameterizedTest
@@ -108,16 +105,6 @@ final class NoticeOrderTest {
         assertThat(ledger.balance("shop")).isEqualTo(200);
     }
 
-    @Test
-    @ExpectedToFail(value = "the fix is a rule of version 5", withExceptions = AssertionError.class)
-    void norCanItAtVersion4() {
-        OneShard ledger = new OneShard();
-        ledger.version = RuleVersion.V0_4;
-        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT),
-                "ask amount=400; refund amount=400; ask id=x amount=400");
-        assertThat(ledger.balance("shop")).isEqualTo(600);
-    }
-
     /** In the one other order, the notice has stood in already, and the request with its id is refused. */
     @Test
     void theNoticeOfARequestWithAnIdStandsInForNoOther() {
@@ -138,8 +125,7 @@ final class NoticeOrderTest {
         String requests = "ask id=a amount=300; ask id=b amount=500";
         permutations(Story.steps("refund charge=c amount=300 for=a; refund charge=c id=y amount=500 for=a;"
                 + " refund charge=c id=y amount=500 for=b")).map(steps -> String.join(";", steps)).forEach(notices -> {
-                    OneShard ledger = new OneShard();
-                    Story.playAll(ledger, ledger.pay("order", Story.AMOUNT),
+                    OneShard ledger = after(RuleVersion.LATEST,
                             askedFirst ? requests + ";" + notices : notices + ";" + requests);
                     assertThat(ledger.balance("shop")).as(notices).isEqualTo(200);
                     assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.CONTRADICTION);
@@ -242,6 +228,48 @@ final class NoticeOrderTest {
         assertThat(ledger.open()).isEmpty();
     }
 
+    /** The step with a time is that of a debit which begins on the payment's 18th day. */
+    @ParameterizedTest
+    @ValueSource(strings = {"process charge=c created=", "fail charge=b; process charge=c created=",
+            "process charge=b; process charge=c created=; fail charge=b"})
+    void aDebitsThreeWeeksCountFromItsOwnStart(String story) {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        String dated = story.replace("created=", "created=" + (payment.time() + 18 * LedgerScript.DAY));
+        ledger.sweepAfter(18 * LedgerScript.DAY);
+        Story.playAll(ledger, payment, dated);
+        for (int days : List.of(4, 16)) {
+            ledger.sweepAfter(days * LedgerScript.DAY);
+            assertThat(ledger.open()).isEmpty();
+        }
+        ledger.sweepAfter(2 * LedgerScript.DAY);
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+        Story.play(ledger, payment, "succeed charge=c captured=1000");
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"succeed charge=c, 0", "fail charge=c, 0", "fail charge=c; process charge=d, 1"})
+    void oneThatHasEndedByThenIsNotListedAndAThirdHasWeeksOfItsOwn(String story, int overdue) {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        ledger.sweepAfter(18 * LedgerScript.DAY);
+        Story.play(ledger, payment, "process charge=c created=" + (payment.time() + 18 * LedgerScript.DAY));
+        ledger.sweepAfter(12 * LedgerScript.DAY);
+        Story.playAll(ledger, payment, story + " created=" + (payment.time() + 30 * LedgerScript.DAY));
+        ledger.sweepAfter(20 * LedgerScript.DAY);
+        assertThat(ledger.open()).isEmpty();
+        ledger.sweepAfter(2 * LedgerScript.DAY);
+        assertThat(ledger.open()).hasSize(overdue);
+    }
+
+    @Test
+    void aDebitThatIsDatedYearsAheadIsListedAllTheSame() {
+        OneShard ledger = after(RuleVersion.LATEST, "process charge=c created=" + Long.MAX_VALUE);
+        ledger.sweepAfter(22 * LedgerScript.DAY);
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+    }
+
     @Test
     void aSecondDebitFromBeforeVersion5IsWatchedOnceItIsReportedAgain() {
         OneShard ledger = new OneShard();
@@ -256,12 +284,17 @@ final class NoticeOrderTest {
 
     @Test
     void aSecondDebitFromBeforeVersion5IsWatched() {
-        OneShard ledger = new OneShard();
-        ledger.version = RuleVersion.V0_4;
-        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT), "process charge=b; fail charge=b; process charge=c");
+        OneShard ledger = after(RuleVersion.V0_4, "process charge=b; fail charge=b; process charge=c");
         ledger.version = RuleVersion.LATEST;
         ledger.sweepAfter(22 * LedgerScript.DAY);
         assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.PENDING_TOO_LONG);
+    }
+
+    private static OneShard after(RuleVersion version, String story) {
+        OneShard ledger = new OneShard();
+        ledger.version = version;
+        Story.playAll(ledger, ledger.pay("order", Story.AMOUNT), story);
+        return ledger;
     }
 
     /**

@@ -58,6 +58,7 @@ final class FactDocuments {
         }
         Charge charge = Notice.chargeOf(notice);
         if (charge != null) charge(json, charge, charge.captured());
+        if (charge != null) optional(json, "charge_amount", charge.amount());
         if (charge != null && charge.created() != 0) json.field("charge_created", Times.format(charge.created()));
         if (charge != null && !charge.trusted()) json.field("trusted", false);
         json.endObject();

@@ -139,11 +139,12 @@ final class WriteRoutes {
     }
 
     private static void submit(Gateway gateway, IdempotencyKey key, Order order, Submitter attempt) {
-        if (!key.ambiguous() && !Precedents.areNeeded(order)) {
+        if (!key.ambiguous() && !Precedents.areNeeded(order) && !StandIns.mayConcern(gateway, order)) {
             gateway.submit(key.text(), order, attempt);
             return;
         }
         key.ifUsable(gateway, () -> Precedents.check(gateway, key.text(), order))
+                .thenCompose(_ -> StandIns.check(gateway, key.text(), order))
                 .thenRun(() -> gateway.submit(key.text(), order, attempt)).exceptionally(failure -> {
                     attempt.failed(failure);
                     return null;

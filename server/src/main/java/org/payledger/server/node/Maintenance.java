@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.FailedCharges;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.runtime.Loop;
@@ -26,11 +27,13 @@ final class Maintenance implements AutoCloseable {
     private final Gateway gateway;
     private final MedianClock clock;
     private final Maps maps;
+    private final FailedCharges charges;
     private final Map<Integer, Janitor> janitors = new HashMap<>();
     private final Chore sweeping;
     private final Chore checkpointing;
 
-    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps) {
+    Maintenance(Loop loop, Hosts hosts, Gateway gateway, MedianClock clock, Maps maps, FailedCharges charges) {
+        this.charges = charges;
         this.loop = loop;
         this.maps = maps;
         this.clock = clock;
@@ -83,7 +86,7 @@ final class Maintenance implements AutoCloseable {
             // If it is forced all the same, every other shard's mending waits for its own.
             boolean needsTending = host.number() < inUse || status.forcedQuorums() > 0;
             if (status.phase() == ReplicaStatus.Phase.LEADING && needsTending) {
-                Janitor janitor = janitors.computeIfAbsent(host.number(), shard -> new Janitor(gateway, shard));
+                Janitor janitor = janitors.computeIfAbsent(host.number(), shard -> new Janitor(gateway, shard, charges));
                 janitor.noteForcedQuorums(status.forcedQuorums());
                 janitor.noteSoundUntil(host.soundMicros());
                 if (host.isUnsound()) janitor.noteUnsound();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.Consensus;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
+import org.payledger.ledger.gateway.FailedCharges;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
@@ -62,10 +63,11 @@ public final class Node {
      * @param chart the view of {@code maps} by which the network routes
      * @param compilingMillis how long the JVM's compilers have worked so far
      * @param probeNanos does a small, fixed piece of work, and says how long that took
+     * @param charges is called on the first loop
      */
     public record Environment(Loops loops, Network network, NodeDirectory directory, Maps maps, MapChart chart,
             ConsensusOptions consensus, Storage storage, Duration rebuildAfter, MeterRegistry registry,
-            LongSupplier compilingMillis, LongSupplier probeNanos) {}
+            LongSupplier compilingMillis, LongSupplier probeNanos, FailedCharges charges) {}
 
     private final Maps maps;
     private final Loop loop;
@@ -125,7 +127,7 @@ public final class Node {
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
                 new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slotsAmongFounded()),
-                clock, maps);
+                clock, maps, environment.charges());
     }
 
     /** Starts to gossip, and to tell those who ask how this node is. */

@@ -55,6 +55,7 @@ import org.payledger.server.http.Limits;
 import org.payledger.server.http.Routes;
 import org.payledger.server.node.MapChart;
 import org.payledger.server.node.Node;
+import org.payledger.server.stripe.OldCharges;
 import org.payledger.storage.Storage;
 import org.payledger.storage.files.Disk;
 import org.slf4j.Logger;
@@ -187,7 +188,7 @@ public final class Server implements AutoCloseable {
                 tuning.checkpointLogBytes(), tuning.thrifty(), ThisMachine.bootId(), ThisMachine.startedAtNanos());
         return new Node.Environment(loops.loops(), network, directory, maps, chart, consensus,
                 Storage.create(tuning.storeMemoryBytes()), tuning.rebuildAfter(), registry,
-                ThisMachine.compilingMillis(), new SpeedProbe());
+                ThisMachine.compilingMillis(), new SpeedProbe(), new OldCharges(loops.loops().first()));
     }
 
     private Routes operatorsRoutes(Loop loop, Census census) throws IOException {

@@ -25,6 +25,13 @@ final class Adjustments {
         WAITS
     }
 
+    /** What a refund or a dispute has taken. */
+    record Payout(boolean isRefund, String id, long amount) {
+        static Payout of(Adjustment one) {
+            return new Payout(one.isRefund(), one.id(), one.amount() - one.reinstated());
+        }
+    }
+
     private final ChargeState charge;
     private final List<Adjustment> refunds;
     private final List<Adjustment> disputes;
@@ -113,11 +120,13 @@ final class Adjustments {
     }
 
     /** What Stripe has paid out of a charge that then failed, and has not taken back. The ledger follows none of it. */
-    long paidOutOfFailedCharge() {
-        if (!charge.failed()) return 0;
-        return Stream.concat(standingRefunds().filter(this::isBooked).map(Adjustment::amount),
-                DisputeReports.each(disputes).map(DisputeReports::withdrawn))
-                .reduce(0L, (sum, amount) -> StripeMoney.capped(sum + amount));
+    List<Payout> paidOutOfFailedCharge() {
+        if (!charge.failed()) return List.of();
+        return Stream
+                .concat(standingRefunds().filter(this::isBooked).map(Payout::of),
+                        DisputeReports.each(disputes)
+                                .map(dispute -> new Payout(false, dispute.reports().getFirst().id(), dispute.withdrawn())))
+                .filter(payout -> payout.amount > 0).toList();
     }
 
     /** Whether a running total of the charge's refunds is more than some of those that events have described. */

@@ -163,7 +163,7 @@ final class ChargeFile {
         lines.stream().filter(line -> line.reported() && line.fact().type().isRefund()).limit(MAX_ENTRIES)
                 .forEach(line -> {
                     Fact fact = line.fact();
-                    String id = line.processorId().isEmpty() ? fact.id() : line.processorId();
+                    String id = line.idAtProcessor();
                     if (names.contains(id) || names.contains(fact.id())) return;
                     entries.add(new Entry(Adjustment.recalled(id, line, state.currency()), false, false));
                 });
@@ -304,10 +304,36 @@ final class ChargeFile {
 
     /** The refunds that only released the charge as it failed, and that the ledger has not heard of. */
     List<Adjustment> unsentReleases() {
-        if (!state.failed()) return List.of();
+        return state.failed() ? unsentVoidRefunds().toList() : List.of();
+    }
+
+    /** Whether the ledger has not heard of some refund that released all or part of the charge. */
+    boolean hasUnsentRelease() {
+        return unsentVoidRefunds().findAny().isPresent();
+    }
+
+    private Stream<Adjustment> unsentVoidRefunds() {
         Adjustments verdicts = adjustments();
         return unsent().stream()
-                .filter(one -> one.type() == Fact.Type.REFUND_SUCCEEDED && verdicts.of(one) == Verdict.VOID).toList();
+                .filter(one -> one.type() == Fact.Type.REFUND_SUCCEEDED && verdicts.of(one) == Verdict.VOID);
+    }
+
+    void noteSent(Set<String> refunds) {
+        entries.replaceAll(entry -> entry.adjustment.type() == Fact.Type.REFUND_SUCCEEDED
+                && refunds.contains(entry.adjustment.id()) ? new Entry(entry.adjustment, entry.owed, true) : entry);
+    }
+
+    /** Takes back its name, and all that only its intent's cancellation has said. */
+    void forgetCancellation() {
+        name = null;
+        payment = "";
+        vouched = false;
+        state = state.withoutCancellation();
+        oweAll();
+    }
+
+    boolean hasSentAny() {
+        return entries.stream().anyMatch(Entry::sent);
     }
 
     /** Notes that the ledger may have a refund by a caller's word, and so must hear if it is none. */
@@ -332,7 +358,7 @@ final class ChargeFile {
             one.after(dismissals).notice(charge(one.currency())).ifPresent(notices::add);
             return entry.sent ? entry : new Entry(one, true, true);
         });
-        if (isMistyped()) moves = moves.refusing(notices);
+        if (payment.isEmpty()) moves = moves.refusing(notices);
         return notices;
     }
 

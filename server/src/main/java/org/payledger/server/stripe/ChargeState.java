@@ -134,6 +134,11 @@ record ChargeState(String currency, long amount, long captured, long created, St
                 captureRequest.isEmpty() ? other.captureRequest : captureRequest);
     }
 
+    /** A cancellation gives the amount, currency and time of its intent, which may not be those of the charge. */
+    ChargeState withoutCancellation() {
+        return new ChargeState("", 0, captured, 0, Stage.AUTHORIZED, declined, refunded, release, captureRequest);
+    }
+
     boolean failed() {
         return stage == Stage.ENDED || (declined && stage != Stage.AUTHORIZED);
     }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
+import org.payledger.server.stripe.Adjustments.Payout;
 
 /**
  * What a charge's file shows and the ledger does not follow. Each text is an exception for as long as it is among these.
@@ -21,15 +22,21 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     private static final String UNEXPLAINED = "the charge had refunds of ";
     private static final String TAKEN_BACK = "the ledger took for a release ";
     private static final String PAID_OUT = "the charge has failed, but Stripe has paid out ";
+    private static final String MAY_COUNT = "; that may be a recorded refund, which the ledger takes from the next charge"
+            + " that collects the payment";
     private static final String RECORDED = "the recorded refund ";
     private static final String WAITS = " is not applied, since its charge's payment, capture or currency is unknown or does not fit";
     private static final String RETURNED = "the refund ";
 
     static Anomaly.Kind kindOf(String complaint) {
-        if (complaint.startsWith(PAID_OUT)) return Anomaly.Kind.EXCESS;
+        if (isPaidOut(complaint)) return Anomaly.Kind.EXCESS;
         if (complaint.startsWith(RETURNED)) return Anomaly.Kind.UNFOLLOWED;
         return DisputeReports.isContradiction(complaint) || complaint.startsWith(TAKEN_BACK)
                 || complaint.startsWith(RECORDED) ? Anomaly.Kind.CONTRADICTION : Anomaly.Kind.UNMATCHED;
+    }
+
+    static boolean isPaidOut(String complaint) {
+        return complaint.startsWith(PAID_OUT);
     }
 
     /** Release 0.4.0 takes any other for settled. */
@@ -56,9 +63,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         if (file.name != null && file.lacksRefundsInAll()) {
             complaints.add(lacking(file, file.state.refunded()));
         } else if (file.name != null) {
-            file.unexplainedTotal().ifPresent(total -> complaints.add(UNEXPLAINED + total.amount() + " "
-                    + file.state.currency() + " at " + Instant.EPOCH.plus(total.time(), ChronoUnit.MICROS)
-                    + ", without those that had failed, and the events of some have not come"));
+            file.unexplainedTotal().ifPresent(total -> complaints.add(unexplained(file, total)));
         }
         file.waiting().forEach(one -> complaints.add(waiting(one)));
         if (file.name != null) complaints.addAll(unfollowedMoney(file));
@@ -79,10 +84,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         file.notes.turns().forEach(turn -> complaints.add(returned(turn.refund())));
         file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));
         if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
-        for (Adjustment one : file.all()) {
-            complaints.add(waiting(one));
-            if (file.state.failed()) complaints.add(paidOut(file, one.amount()));
-        }
+        file.notes.totalsAfterAFailure().forEach(total -> complaints.add(unexplained(file, total)));
+        file.all().forEach(one -> complaints.addAll(about(one, file)));
         return complaints;
     }
 
@@ -99,14 +102,27 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         return one.describe() + WAITS;
     }
 
-    private static String paidOut(ChargeFile file, long amount) {
-        return PAID_OUT + amount + " " + file.state.currency() + " for its refunds and disputes";
+    private static String paidOut(ChargeFile file, Payout payout) {
+        return PAID_OUT + payout.amount() + " " + file.state.currency() + " for the "
+                + (payout.isRefund() ? "refund " : "dispute ") + payout.id();
     }
 
-    /** Whether it is about an entry that waited, and for which the file had no room. */
+    private static String unexplained(ChargeFile file, RefundNotes.Total total) {
+        return UNEXPLAINED + total.amount() + " " + file.state.currency() + " at "
+                + Instant.EPOCH.plus(total.time(), ChronoUnit.MICROS)
+                + ", without those that had failed, and the events of some have not come";
+    }
+
+    /** Those that one entry can raise by itself. */
+    private static List<String> about(Adjustment one, ChargeFile file) {
+        String paidOut = paidOut(file, Payout.of(one));
+        return file.state.failed() ? List.of(waiting(one), paidOut, paidOut + MAY_COUNT) : List.of(waiting(one));
+    }
+
+    /** Whether it is about an entry for which the file had no room. */
     private static boolean isForgotten(String complaint, ChargeFile file) {
-        return file.isFull() && complaint.endsWith(WAITS)
-                && file.all().stream().noneMatch(one -> waiting(one).equals(complaint));
+        return file.isFull() && (complaint.endsWith(WAITS) || isPaidOut(complaint))
+                && file.all().stream().noneMatch(one -> about(one, file).contains(complaint));
     }
 
     private boolean isStandingDoubt(String complaint) {
@@ -120,14 +136,12 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         Adjustments adjustments = file.adjustments();
         adjustments.wronglyTakenBack(file.notes.takenBack()).forEach(one -> complaints
                 .add(TAKEN_BACK + one.describe() + ", which is a refund after all and no longer counts"));
-        long paidOut = adjustments.paidOutOfFailedCharge();
-        if (paidOut > 0) {
-            List<Fact> counting = requestsOutliveCharges ? requests.get() : List.of();
-            complaints.add(paidOut(file, paidOut)
-                    + (counting.isEmpty()
-                            ? ""
-                            : "; that may include " + RECORDED + counting.getFirst().id()
-                                    + ", which the ledger takes from the next charge that collects the payment"));
+        List<Payout> payouts = adjustments.paidOutOfFailedCharge();
+        boolean mayCount = !payouts.isEmpty() && requestsOutliveCharges && !requests.get().isEmpty();
+        for (Payout payout : payouts) {
+            String text = paidOut(file, payout);
+            // Once it has been listed by itself, no request of it is left.
+            complaints.add(mayCount && payout.isRefund() && !file.listed.contains(text) ? text + MAY_COUNT : text);
         }
         return complaints;
     }

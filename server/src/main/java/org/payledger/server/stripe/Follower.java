@@ -2,16 +2,12 @@ package org.payledger.server.stripe;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Delivery;
-import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
-import org.payledger.server.http.Problem;
 import org.payledger.server.routing.BackgroundGateway;
 import org.payledger.server.stripe.Adjustment.Nature;
 import org.payledger.server.stripe.ChargeFiles.Opened;
@@ -25,68 +21,48 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
         ConnectedAccounts connected, Envelope event) {
-    private static final int ATTEMPTS = 20;
     private static final int FIRST_VERSION_THAT_ENDS_REQUESTS = 5;
 
     Result follow(Sighting sighting) {
         boolean agrees = true;
-        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+        for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
             if (sighting.endsIntentThatLeft(file)) return follow(sighting.withoutCharge());
+            agrees &= new Naming(ledger, file).heedCancellation(sighting);
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
             file.notes = file.notes.with(sighting, event);
             agrees &= naming.add(sighting.nameFor(file));
             agrees &= lookUp(file, naming, sighting);
+            if (file.hasUnsentRelease() && opened.mayHaveGoneBack()) new Recollection(ledger, naming, file).recallSent();
             List<Notice> notices = file.send();
             if (!opened.save()) continue;
 
             agrees &= naming.finishMove(event);
             Result result = deliver(file, naming, notices);
-            List<String> complaints = complaints(file);
+            List<String> complaints = docket().complaints(file);
             boolean changed = file.list(complaints);
             file.delivered();
             boolean overtaken = !opened.save();
             if (overtaken && changed) continue;
 
             if (opened.mayHaveGoneBack()) file.settle(Complaints.disproved(file));
-            restate(file, overtaken);
+            docket().restate(file, subject(file), overtaken);
             settleDoubts(file, naming);
             if (file.vouched && !event.account().isEmpty() && api.remote() != null)
                 connected.enrol(ledger, event.account());
             return agrees && complaints.isEmpty() ? result : Result.EXCEPTION;
         }
-        throw contended();
-    }
-
-    private static Problem contended() {
-        return Problem.unavailable("other nodes keep changing what is known of this charge");
+        throw Docket.contended();
     }
 
     /** The refund of a failed charge may have ended a request that is in doubt in the file of the payment's charge. */
     private void settleDoubts(ChargeFile file, Naming naming) {
         if (!file.state.failed() || file.all().stream().noneMatch(Adjustment::isRefund)) return;
         Charge bound = naming.view().charge();
-        if (bound != null) review(bound, List.of());
-    }
-
-    /** Judges the exceptions of another charge again, and adds some that its events will settle. */
-    private void review(Charge charge, List<String> more) {
-        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            Opened opened = files.open(ledger, charge.account(), charge.id());
-            ChargeFile file = opened.file;
-            if (more.isEmpty() && file.listed.isEmpty()) return;
-            List<String> standing = complaints(file);
-            file.list(Stream
-                    .concat(file.listed.stream().filter(one -> file.isFull() || standing.contains(one)), more.stream())
-                    .distinct().toList());
-            if (!opened.save()) continue;
-            restate(file, false);
-            return;
-        }
-        throw contended();
+        if (bound != null) docket().review(bound, _ -> List.of());
     }
 
     /** Asks Stripe only for what no event has said. Returns as {@link Naming#add} does. */
@@ -119,7 +95,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (file.name == null) return agrees;
         var recollection = new Recollection(ledger, naming, file);
         recollection.recallDisputes();
-        recollection.recallRequests((bound, doubt) -> review(bound, List.of(doubt)));
+        recollection.recallRequests((bound, doubt) -> docket().review(bound, _ -> List.of(doubt)));
         for (Adjustment overtaken : recollection.overtakenRefunds()) {
             file.forget(overtaken);
             api.object(Sighting.Kind.REFUND, overtaken.id(), file.account)
@@ -146,9 +122,9 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
                 refunds.flatMap(refund -> Adjustment.ofRefund(refund, event.fetched()).stream()).toList(), null, ""));
     }
 
-    private List<String> complaints(ChargeFile file) {
-        return new Complaints(ignoreUnnamed, () -> Recollection.requests(new Naming(ledger, file).view()),
-                ledger.gateway().clusterVersion() < FIRST_VERSION_THAT_ENDS_REQUESTS).of(file);
+    private Docket docket() {
+        return new Docket(ledger, files, ignoreUnnamed,
+                ledger.gateway().clusterVersion() < FIRST_VERSION_THAT_ENDS_REQUESTS);
     }
 
     private Result deliver(ChargeFile file, Naming naming, List<Notice> notices) {
@@ -160,41 +136,12 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         if (name.byKey() && (deliveries.contains(Delivery.APPLIED) || deliveries.contains(Delivery.CONTRADICTED))) {
             naming.keyHasPayment();
         }
-        if (!deliveries.contains(Delivery.UNKNOWN_PAYMENT)) naming.withdrawUnknownIds();
+        if (!deliveries.contains(Delivery.UNKNOWN_PAYMENT)) naming.withdrawUnderFormerNames();
         return deliveries.stream().map(delivery -> switch (delivery) {
             case APPLIED -> Result.APPLIED;
             case PARKED -> Result.PARKED;
             case CONTRADICTED, UNKNOWN_PAYMENT -> Result.EXCEPTION;
         }).max(Comparator.naturalOrder()).orElse(Result.IGNORED);
-    }
-
-    /**
-     * Makes the list of exceptions agree with a file. Another node may be doing so by a later one, and may have come
-     * first, so it goes on until the file has stayed the same.
-     */
-    private void restate(ChargeFile first, boolean overtaken) {
-        if (!overtaken && first.listed.isEmpty() && first.settled.isEmpty()) return;
-        ChargeFile file = first;
-        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            String subject = subject(file);
-            forEach(file.listed, (gateway, one) -> gateway.flag(Complaints.kindOf(one), subject, one));
-            forEach(file.settled, (gateway, one) -> gateway.withdraw(Complaints.kindOf(one), subject, one));
-            if (file.id.isEmpty()) return;
-            ChargeFile latest = files.open(ledger, file.account, file.id).file;
-            if (latest.isFull()) return;
-            // One that the file lacks is left to the node that is about to note it.
-            latest.list(complaints(latest).stream().filter(latest.listed::contains).toList());
-            if (Set.copyOf(latest.listed).equals(Set.copyOf(file.listed)) && file.settled.containsAll(latest.settled)) {
-                return;
-            }
-            file = latest;
-        }
-        throw contended();
-    }
-
-    private void forEach(List<String> complaints, BiFunction<Gateway, String, CompletableFuture<Void>> call) {
-        complaints.stream().map(one -> ledger.call(gateway -> call.apply(gateway, one))).toList()
-                .forEach(CompletableFuture::join);
     }
 
     private String subject(ChargeFile file) {

@@ -7,26 +7,27 @@ import org.payledger.ledger.model.Notice;
 /**
  * How a charge came to its present name.
  *
- * @param former the names that it has left, since they meant no payment
- * @param refused the notices that were sent under an id which the ledger never issued, as their exceptions describe them
+ * @param former the names that it has left, since they meant no payment, and a key whose payment came long after it
+ * @param refused the notices that were sent under a name which meant no payment, as their exceptions describe them
  * @param leftKey a former key under which its notices wait, or empty
  * @param failedBy the event that failed the charge under that key, or empty if none has yet
+ * @param byCancellation whether its name is that of its intent's cancellation, and no debit's event has given one
  */
-record Moves(List<PaymentName> former, List<String> refused, String leftKey, String failedBy) {
-    static final Moves NONE = new Moves(List.of(), List.of(), "", "");
+record Moves(List<PaymentName> former, List<String> refused, String leftKey, String failedBy, boolean byCancellation) {
+    static final Moves NONE = new Moves(List.of(), List.of(), "", "", false);
 
     Moves leaving(PaymentName name) {
         return new Moves(Stream.concat(former.stream(), Stream.of(name)).distinct().toList(), refused, leftKey,
-                failedBy);
+                failedBy, byCancellation);
     }
 
     Moves refusing(List<Notice> notices) {
         return new Moves(former, Stream.concat(refused.stream(), notices.stream().map(Notice::describe)).distinct()
-                .limit(ChargeFile.MAX_ENTRIES).toList(), leftKey, failedBy);
+                .limit(ChargeFile.MAX_ENTRIES).toList(), leftKey, failedBy, byCancellation);
     }
 
     Moves withNoticesUnder(String key) {
-        return new Moves(former, refused, key, "");
+        return new Moves(former, refused, key, "", byCancellation);
     }
 
     /** A repeat of that event fails it again, since a forced quorum may have lost the failure. */
@@ -35,6 +36,10 @@ record Moves(List<PaymentName> former, List<String> refused, String leftKey, Str
     }
 
     Moves finishedBy(Envelope event) {
-        return new Moves(former, refused, leftKey, event.name());
+        return new Moves(former, refused, leftKey, event.name(), byCancellation);
+    }
+
+    Moves namedByCancellation(boolean alone) {
+        return new Moves(former, refused, leftKey, failedBy, alone);
     }
 }

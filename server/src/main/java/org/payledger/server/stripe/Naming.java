@@ -71,18 +71,42 @@ final class Naming {
         return false;
     }
 
-    /** Call it once the payment has the charge's notices. The ledger has listed those that named an unknown id. */
-    void withdrawUnknownIds() {
-        file.moves.former().stream().filter(name -> !name.byKey())
+    /**
+     * Call it before the file has the sighting. An intent may be given to another payment after its debit has bounced, so a
+     * name that the cancellation gave yields to the debit's own. Returns as {@link #add} does.
+     */
+    boolean heedCancellation(Sighting sighting) {
+        PaymentName first = file.name;
+        PaymentName name = sighting.name();
+        if (name == null) return true;
+        if (first == null) file.moves = file.moves.namedByCancellation(sighting.isCancellation());
+        if (first == null || !file.moves.byCancellation() || sighting.state().stage() != ChargeState.Stage.PROCESSING) {
+            return true;
+        }
+        boolean stays = name.equals(first) || file.isMistyped() || madeBy(name, file.payment)
+                || (!file.payment.isEmpty() && file.payment.equals(resolve(name, Long.MAX_VALUE)));
+        boolean agrees = stays || !file.hasSentAny()
+                || contradict(first, name, "; it follows that one, but the first has been told of its refunds or disputes");
+        file.moves = file.moves.namedByCancellation(false);
+        if (!stays) file.forgetCancellation();
+        return agrees;
+    }
+
+    /** Call it once the payment has the charge's notices. The ledger has listed those whose name meant no payment. */
+    void withdrawUnderFormerNames() {
+        file.moves.former().stream().filter(name -> !name.byKey() || !file.payment.isEmpty())
                 .flatMap(name -> Stream.concat(file.described().stream(), file.moves.refused().stream()).distinct()
-                        .map(notice -> ledger
-                                .call(gateway -> gateway.withdraw(Anomaly.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
+                        .map(notice -> ledger.call(gateway -> name.byKey()
+                                ? gateway.withdrawUnmatched(name.text(), notice)
+                                : gateway.withdraw(Anomaly.Kind.UNKNOWN_PAYMENT, name.text(), notice))))
                 .toList().forEach(CompletableFuture::join);
     }
 
-    /** Call it once a notice has been applied under the file's key. */
+    /** Call it once a notice has been applied under the file's key. Earlier ones may have waited for too long. */
     void keyHasPayment() {
-        file.payment = resolve(Objects.requireNonNull(file.name), Long.MAX_VALUE);
+        PaymentName key = Objects.requireNonNull(file.name);
+        file.payment = resolve(key, Long.MAX_VALUE);
+        file.moves = file.moves.leaving(key);
     }
 
     /** The payment that the file's notices would go to, unless the ledger finds the charge too old for its key. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.gateway.Page;
 import org.payledger.ledger.model.Cause;
@@ -21,6 +22,12 @@ record Recollection(BackgroundGateway ledger, Naming naming, ChargeFile file) {
 
     void recallRefunds() {
         file.recallRefunds(lines());
+    }
+
+    /** A refund that the ledger has counted must be taken back if it is a release, though the file has lost its note. */
+    void recallSent() {
+        file.noteSent(lines().stream().filter(line -> line.reported() && line.fact().type().isRefund())
+                .map(PaymentView.Line::idAtProcessor).collect(Collectors.toSet()));
     }
 
     /**

@@ -55,10 +55,25 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
                 && (name == null || charge.isEmpty() || state.currency().isEmpty());
     }
 
-    /** Whether it is the failure of an intent that has been given to another payment since that charge was declined. */
+    /**
+     * Whether it is the failure of an intent that has been given to another payment since that charge was declined. A
+     * cancellation may overtake the news that a debit has bounced.
+     */
     boolean endsIntentThatLeft(ChargeFile file) {
-        return !intent.isEmpty() && !intent.equals(charge) && state.failed() && file.state.declined() && name != null
-                && file.name != null && !name.equals(file.name);
+        return endsIntent() && name != null && file.name != null && !name.equals(file.name)
+                && (name.byKey() || !file.moves.former().contains(name))
+                && (isCancellation()
+                        ? file.state.declined() || file.state.stage() == ChargeState.Stage.PROCESSING
+                        : file.state.declined() && !file.moves.byCancellation());
+    }
+
+    /** Whether it is that of an intent which has made a charge. */
+    boolean isCancellation() {
+        return endsIntent() && state.stage() == ChargeState.Stage.ENDED;
+    }
+
+    private boolean endsIntent() {
+        return !intent.isEmpty() && !intent.equals(charge) && state.failed();
     }
 
     /** The same as an attempt of its own. */

@@ -1,5 +1,6 @@
 package org.payledger.server.stripe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
@@ -99,13 +100,61 @@ class StripeBouncesTest extends StripeScript {
         List<Event> events = rig.account.take();
         rig.send(events);
         expect("succeeded 7000", "excess");
-        assertThat(rig.exceptions()).singleElement().asString().contains("the recorded refund own");
+        assertThat(rig.exceptions()).singleElement().asString().contains("may be a recorded refund");
 
         rig.ledger.follow(RuleVersion.LATEST);
         rig.ledger.announce(RuleVersion.LATEST.number());
         rig.send(events);
         expect("succeeded 10000", "excess");
         assertThat(rig.exceptions()).singleElement().asString().doesNotContain("recorded");
+    }
+
+    /** Release 0.4.0 filed such a refund as one that had moved nothing, and told the ledger only of the charge. */
+    @ParameterizedTest
+    @CsvSource({"false, succeeded 10000", "true, succeeded 7000"})
+    void aRefundThatVersion4KeptFromTheLedgerIsListedByTheBackfill(boolean recorded, String state)
+            throws IOException, InterruptedException {
+        restart(false, false, RuleVersion.V0_4);
+        rig.ledger.announce(RuleVersion.V0_4.number());
+        Sale sale = sale().submitDebit().succeed();
+        rig.push();
+        var refund = sale.refund(3_000);
+        rig.account.take();
+        if (recorded) record("no id", refund);
+        sale.bounce();
+        rig.push();
+        var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());
+        opened.file.add(Sighting.of(Sighting.Kind.REFUND, StripeApi.read(refund.toJson().getBytes(UTF_8)),
+                Envelope.of(StripeApi.read("{\"type\":\"refund.created\"}".getBytes(UTF_8)))));
+        assertThat(opened.save()).isTrue();
+        sale.pay();
+        rig.push();
+        expect(state);
+
+        rig.finalizeUpgrade();
+        expect(state, "excess");
+        assertThat(rig.exceptions()).singleElement().satisfies(listed -> {
+            assertThat(listed.toString()).contains("paid out 3000 USD", refund.getId());
+            assertThat(listed.toString().contains("recorded")).isEqualTo(recorded);
+        });
+        sale.finish(refund, false);
+        rig.push();
+        expect("succeeded 10000");
+    }
+
+    @Test
+    void oneThatWasListedAndClosedIsNotListedAgainByIt() throws IOException, InterruptedException {
+        restart(false, false, RuleVersion.V0_4);
+        rig.ledger.announce(RuleVersion.V0_4.number());
+        Sale sale = sale().submitDebit().succeed();
+        sale.refund(3_000);
+        sale.bounce().pay();
+        rig.push();
+        String listed = rig.exceptions().getFirst().required("id").asString();
+        rig.background.call(gateway -> gateway.closeAnomaly(listed, "corrected")).join();
+        record("no id", sale.refund(3_000));
+        rig.finalizeUpgrade();
+        assertThat(rig.exceptions()).noneMatch(one -> one.required("kind").asString().equals("excess"));
     }
 
     @Test

@@ -279,6 +279,23 @@ class StripeHealingTest {
     }
 
     @Test
+    void anEventOfItsPastThatIsTooLargeIsListedAndHoldsUpNoOtherAccount() throws InterruptedException {
+        rig.account.connected = StripeRig.FORMER_ACCOUNT;
+        Sale sale = rig.sale("k", 10_000).pay();
+        rig.account.emit("charge.updated", sale.charge, Map.of("description", "a".repeat(17 << 20)));
+        sale.refund(300);
+        rig.pay("other", 500);
+        rig.account.connected = StripeRig.LISTED_ACCOUNT;
+        rig.sale("other", 500).pay();
+        try (var _ = healer(connectedList())) {
+            await(() -> rig.state("other").equals("succeeded 500") && rig.node.balance("k") == 9_700
+                    && rig.exceptions().toString().contains("so healing did not read those from"));
+        }
+        assertThat(rig.exceptions()).asString().contains(StripeRig.FORMER_ACCOUNT);
+        assertThat(rig.exceptionKinds()).containsOnly("healing_gap");
+    }
+
+    @Test
     void aRestoreSaysThatAccountsMayBeForgotten() throws InterruptedException {
         rig.background.call(gateway -> gateway.compareAndSet(RestoredShard.LATEST_REGISTER, 0,
                 Codec.of(Long.class).encode(DAY * 1_000_000))).join();

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.Anomaly;
 
 /** A charge's file, its payment and its exceptions may be on three shards, and a forced quorum takes only one back. */
@@ -96,7 +95,6 @@ class StripeLossesTest extends StripeScript {
     }
 
     @Test
-    @ExpectedToFail(value = "the file cannot derive a sum of some of its entries", withExceptions = AssertionError.class)
     void andSoIsAnExcessOfSeveralRefunds() throws InterruptedException {
         Sale sale = sale().submitDebit();
         var refunds = List.of(sale.refund(3_000), sale.refund(2_000));
@@ -108,6 +106,39 @@ class StripeLossesTest extends StripeScript {
         rig.send(events(() -> refunds.forEach(refund -> sale.finish(refund, false))));
         rig.send(lost);
         expect("failed 0");
+    }
+
+    @Test
+    void butNotOneWhoseOwnEventsHaveYetToComeAgain() throws InterruptedException {
+        Sale sale = sale().submitDebit();
+        var undone = sale.refund(3_000);
+        List<Event> again = events(sale::bounce);
+        var paid = sale.refund(3_000);
+        rig.send(again);
+        rig.push();
+
+        rig.replaceFile(sale, ChargeFile.Stored.EMPTY);
+        rig.force(StripeRig.shardOf(sale));
+        rig.send(events(() -> sale.finish(undone, false)));
+        rig.send(again);
+        assertThat(rig.exceptions()).singleElement().asString().contains("paid out 3000 USD", paid.getId());
+    }
+
+    @Test
+    void aReleaseThatWasCountedIsTakenBackThoughTheFileHasLostThat() throws IOException, InterruptedException {
+        restart(false, false);
+        Sale sale = sale().authorize().captureWithOldSdk(6_000);
+        List<Event> events = rig.account.take();
+        // An intent that has been lowered to what it received shows no rest.
+        sale.intent.setAmount(6_000L);
+        rig.send(events(() -> sale.tell("succeeded", "succeeded")));
+        rig.send(events.stream().filter(event -> event.getType().equals("refund.created")).toList());
+        expect("succeeded 2000");
+
+        rig.replaceFile(sale, ChargeFile.Stored.EMPTY);
+        rig.force(StripeRig.shardOf(sale));
+        rig.send(events);
+        expect("succeeded 6000");
     }
 
     private List<Event> events(Runnable step) {

@@ -3,6 +3,8 @@ package org.payledger.server.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.stripe.model.Event;
+import com.stripe.model.PaymentMethod;
+import com.stripe.model.StripeError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.healing.FakeProcessor;
 
@@ -91,9 +92,9 @@ class StripeNamesTest extends StripeScript {
 
     /** Until the intent makes another charge, its events name the one that failed. */
     @ParameterizedTest
-    @CsvSource({"true, false", "false, false", "true, true"})
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
     void anIntentThatIsGivenToAnotherPaymentLeavesItsDeclinedChargeBehind(boolean paid, boolean bounced) {
-        for (int seed = 0; seed < 12; seed++) {
+        for (int seed = 0; seed < 24; seed++) {
             rig.pay("old-" + seed, 10_000);
             rig.pay("new-" + seed, 8_000);
             Sale sale = rig.sale("old-" + seed, 10_000);
@@ -118,7 +119,6 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
-    @ExpectedToFail(value = "the cancellation gives the charge its first name", withExceptions = AssertionError.class)
     void soDoesOneWhoseCancellationOvertakesItsDebit() {
         rig.pay("new", 10_000);
         Sale sale = sale().submitDebit().bounce();
@@ -126,6 +126,75 @@ class StripeNamesTest extends StripeScript {
         sale.cancel();
         rig.send(rig.account.take().reversed());
         expect("failed 0");
+        assertThat(rig.state("new")).isEqualTo("failed 0");
+    }
+
+    @Test
+    void orOvertakesTheIntentsOwnNewsOfThatDebit() {
+        rig.pay("new", 10_000);
+        Sale sale = sale().submitDebit().bounce();
+        var method = new PaymentMethod();
+        method.setType("sepa_debit");
+        sale.intent.setLastPaymentError(new StripeError());
+        sale.intent.getLastPaymentError().setPaymentMethod(method);
+        sale.tell("payment_failed", "requires_payment_method");
+        sale.intent.setMetadata(Map.of("payledger_key", "new"));
+        sale.intent.setLastPaymentError(new StripeError());
+        sale.cancel();
+        List<Event> events = rig.account.take().reversed();
+        rig.send(events);
+        rig.send(events);
+        expect("failed 0");
+        assertThat(rig.state("new")).isEqualTo("failed 0");
+    }
+
+    @Test
+    void aRefundThatFollowedSuchACancellationToTheOtherPaymentIsListed() {
+        rig.pay("new", 10_000);
+        Sale sale = sale().submitDebit();
+        List<Event> debit = rig.account.take();
+        sale.finish(sale.refund(3_000), false);
+        sale.bounce().intent.setMetadata(Map.of("payledger_key", "new"));
+        sale.cancel();
+        rig.send(rig.account.take().reversed().stream()
+                .filter(event -> event.getType().matches("refund.*|.*canceled")).toList());
+        rig.send(debit);
+        rig.account.emit("charge.failed", sale.charge);
+        rig.push();
+        expect("failed 0", "contradiction");
+        assertThat(rig.state("new")).isEqualTo("failed 0");
+    }
+
+    @Test
+    void aBouncedDebitThatIsRelabelledAfterItsCancellationStaysWithItsPayment() {
+        rig.pay("new", 10_000);
+        Sale sale = sale().submitDebit().bounce().cancel();
+        rig.send(rig.account.take().reversed());
+        expect("failed 0");
+        relabel(sale, "payledger_key", "new");
+        expect("failed 0", "contradiction");
+        assertThat(rig.state("new")).isEqualTo("pending 10000");
+    }
+
+    /** The keys' slots are on both shards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatWaitedTooLongForItsPaymentIsWithdrawnOnceItIsApplied(boolean relabelled) throws InterruptedException {
+        List<String> keys = IntStream.range(0, 8).mapToObj(i -> "late-" + i).toList();
+        List<Sale> sales = keys.stream().map(key -> rig.sale(key, 10_000).authorize().captureSome(3_000)).toList();
+        sale().pay();
+        rig.push();
+        rig.ledger.skip(Duration.ofDays(2));
+        rig.tendUntil(() -> rig.exceptions().size() == keys.size());
+
+        for (int i = 0; i < keys.size(); i++) {
+            String late = rig.pay(keys.get(i), 10_000);
+            if (relabelled) sales.get(i).charge.setMetadata(Map.of("payledger_payment", late));
+            sales.get(i).capture(7_000);
+        }
+        rig.push();
+        assertThat(keys).extracting(rig::state).containsOnly("succeeded 10000");
+        assertThat(rig.exceptions()).isEmpty();
     }
 
     @ParameterizedTest

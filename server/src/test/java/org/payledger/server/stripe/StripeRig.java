@@ -15,8 +15,12 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.gateway.FailedCharges;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.server.api.MemoryLedger;
@@ -138,6 +142,27 @@ final class StripeRig implements AutoCloseable {
             janitor.run();
             return Janitor.hasMended(gateway, shard);
         }).join());
+    }
+
+    /** Runs both shards' janitors. */
+    void tendUntil(BooleanSupplier done) throws InterruptedException {
+        // A real gateway refuses any thread but its own.
+        FailedCharges charges = (gateway, charge) -> new OldCharges(loop).review(gateway, charge)
+                .thenRun(() -> assertThat(loop.inEventLoop()).isTrue());
+        var janitors = Stream.of(0, 1).map(shard -> new Janitor(background.gateway(), shard, charges)).toList();
+        FakeProcessor.await(() -> {
+            loop.execute(() -> janitors.forEach(Janitor::run));
+            return done.getAsBoolean();
+        });
+    }
+
+    /** Takes the ledger to the newest version, and waits for the backfill. */
+    void finalizeUpgrade() throws InterruptedException {
+        ledger.follow(RuleVersion.LATEST);
+        ledger.announce(RuleVersion.LATEST.number());
+        List.of(0, 1).forEach(shard -> background.call(gateway -> gateway.tick(shard)).join());
+        tendUntil(() -> background.call(Gateway::statuses).join().stream()
+                .allMatch(status -> status.recordsToBackfill() == null));
     }
 
     void replaceFile(Sale sale, ChargeFile.Stored file) {

@@ -24,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Notice;
 import org.payledger.ledger.model.Outcome;
@@ -246,11 +245,7 @@ class StripeTest extends StripeScript {
         sale().submitDebit();
         rig.push();
         rig.ledger.skip(Duration.ofDays(4));
-        await(() -> {
-            rig.background.thread()
-                    .execute(() -> List.of(0, 1).forEach(shard -> new Janitor(rig.background.gateway(), shard).run()));
-            return rig.exceptions().size() >= 20;
-        });
+        rig.tendUntil(() -> rig.exceptions().size() >= 20);
         assertThat(rig.exceptions()).asString().contains("pending_too_long").doesNotContain(id);
     }
 

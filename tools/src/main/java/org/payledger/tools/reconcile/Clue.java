@@ -85,6 +85,7 @@ public sealed interface Clue {
      * @param trusted whether that account was known to speak for the payment
      * @param subject the refund's or dispute's id
      * @param request the ledger's id of the refund, if the processor has another
+     * @param claimed what the charge was made for
      * @param captured the total that the charge had collected
      * @param charged when the processor made the charge
      * @param entries what the ledger posted for it
@@ -92,7 +93,7 @@ public sealed interface Clue {
     @Tag(3)
     record Learned(String payment, String account, boolean trusted, News news, String subject, String request,
             long amount, long reinstated,
-            String charge, long captured, long charged, List<Net> entries, long time) implements Clue {}
+            String charge, long claimed, long captured, long charged, List<Net> entries, long time) implements Clue {}
 
     /** What a transaction says, if it bears on settlement. */
     static Optional<Clue> of(Transaction transaction) {
@@ -112,7 +113,7 @@ public sealed interface Clue {
                 requireNonNullElse(fact.refund(), requireNonNullElse(fact.dispute(), "")),
                 requireNonNullElse(fact.refundRequest(), ""), requireNonNullElse(fact.amount(), 0L),
                 requireNonNullElse(fact.amountReinstated(), 0L), requireNonNullElse(fact.charge(), ""),
-                requireNonNullElse(fact.amountCaptured(), 0L),
+                requireNonNullElse(fact.chargeAmount(), 0L), requireNonNullElse(fact.amountCaptured(), 0L),
                 fact.chargeCreated() == null ? 0 : micros(fact.chargeCreated()),
                 transaction.entries().stream().map(entry -> new Net(entry.account(), entry.amount())).toList(), time));
     }

@@ -31,6 +31,7 @@ final class History {
 
     /** What is known of one of the processor's attempts to collect. */
     private static final class Charge {
+        long claimed;
         long captured;
         boolean collected;
         boolean failed;
@@ -129,8 +130,9 @@ final class History {
         }
         if (fact.news() == News.REFUND_REQUESTED) return;
         if (fact.news() == News.PAYMENT_FAILED && booked.contains(fact.charge()) && !charges.containsKey(fact.charge()))
-            chargeAsBooked.moveTo(chargeAsBooked.net() + made.amount(), fact.time());
+            chargeAsBooked.moveTo(chargeAsBooked.net() + orWhole(fact.claimed()), fact.time());
         Charge attempt = charges.computeIfAbsent(fact.charge(), _ -> new Charge());
+        attempt.claimed = Math.max(attempt.claimed, fact.claimed());
         attempt.captured = Math.max(attempt.captured, fact.captured());
         attempt.failed |= fact.news() == News.PAYMENT_FAILED;
         attempt.collected |= fact.news() != News.PAYMENT_FAILED && fact.news() != News.PAYMENT_PROCESSING;
@@ -150,12 +152,16 @@ final class History {
             if ((one.failed && !(plain && one.collected)) || !(one.collected || withDebitsUnderWay)) continue;
             // A debit that was reported without its id is the one that has failed.
             if (plain && !one.collected && hasFailure()) continue;
-            long amount = one.captured == 0 ? made.amount() : one.captured;
+            long amount = orWhole(one.collected ? one.captured : one.claimed);
             if (plain) unnamed = amount;
             else
                 named += amount;
         }
         return named == 0 ? unnamed : named;
+    }
+
+    private long orWhole(long amount) {
+        return amount == 0 ? made.amount() : amount;
     }
 
     private Story storyOf(Row row, Map<String, Story> carriers) {

@@ -24,7 +24,7 @@ class JudgeTest {
     private static final Clue OLD = new Made("p", "c", 1000, "USD", 1);
 
     private static Clue learned(News news, String subject, long amount, long toPayer, long time) {
-        return new Learned("p", "", true, news, subject, "", amount, 0, "", 0, 0, List.of(new Net("c", toPayer)), time);
+        return new Learned("p", "", true, news, subject, "", amount, 0, "", 0, 0, 0, List.of(new Net("c", toPayer)), time);
     }
 
     private static Clue collected(long time) {
@@ -74,7 +74,7 @@ class JudgeTest {
     void aConnectedAccountsChargeCountsOnlyOnceItIsTrusted() {
         Function<Boolean, Clue> theirs = trusted -> new Learned("p", "acct", trusted, News.PAYMENT_SUCCEEDED, "", "", 0,
                 0,
-                "ch_theirs", 1000, 0, List.of(), 130);
+                "ch_theirs", 0, 1000, 0, List.of(), 130);
         assertThat(judge(NEW, charged(0, 120), theirs.apply(false), charge(1000))).isEmpty();
         assertThat(judge(NEW, theirs.apply(false), charge(1000))).isEqualTo("charge missing in ledger");
         assertThat(judge(NEW, theirs.apply(false), theirs.apply(true), charge(1000))).isEmpty();
@@ -82,11 +82,22 @@ class JudgeTest {
 
     @Test
     void aDebitThatIsBookedForAPaymentThatHasFailedIsFound() {
-        Clue bounced = new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0, 0,
+        Clue bounced = new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0, 0, 0,
                 List.of(new Net("c", 1000)),
                 120);
-        Clue again = new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "py_2", 0, 0, List.of(), 130);
+        Clue again = new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "py_2", 0, 0, 0, List.of(), 130);
         assertThat(judge(NEW, bounced, again, charge(1000))).isEqualTo("total differs");
+    }
+
+    @Test
+    void aDebitForLessThanItsPaymentIsBookedForItsOwnAmount() {
+        Function<Long, Clue> begun = time -> new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "py_1", 800,
+                0, 0, List.of(), time);
+        Clue ended = new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "py_1", 800, 800, 0,
+                List.of(new Net("c", 200)), 150);
+        assertThat(judge(NEW, begun.apply(120L), charge(800))).isEmpty();
+        assertThat(judge(NEW, begun.apply(120L), charge(1000))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun.apply(2L), ended)).isEmpty();
     }
 
     @Test
@@ -114,7 +125,7 @@ class JudgeTest {
 
     @Test
     void aDebitWhoseFailureWasHeardOfFirstMayStraddleAnEdge() {
-        Function<Long, Clue> failed = time -> new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0,
+        Function<Long, Clue> failed = time -> new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0, 0,
                 0,
                 List.of(new Net("c", 1000)), time);
         BiFunction<Long, String, Clue> booked = (amount, source) -> new Row("p",
@@ -134,7 +145,7 @@ class JudgeTest {
                 row(Category.REFUND, "2", -300, "USD")));
         for (String one : news.split(" ", -1)) {
             clues.add(new Learned("p", "", true, News.REFUND_SUCCEEDED, one.substring(0, 1), one.substring(1), 300, 0,
-                    "", 0, 0,
+                    "", 0, 0, 0,
                     List.of(), 130 + clues.size()));
         }
         assertThat(judge(clues.toArray(Clue[]::new))).isEmpty();
@@ -142,13 +153,13 @@ class JudgeTest {
 
     @Test
     void aRefundThatWasPaidOutOfAFailedChargeIsFound() {
-        Clue paid = new Learned("p", "", true, News.REFUND_SUCCEEDED, "re", "", 300, 0, "py_1", 0, 0,
+        Clue paid = new Learned("p", "", true, News.REFUND_SUCCEEDED, "re", "", 300, 0, "py_1", 0, 0, 0,
                 List.of(new Net("c", 300)),
                 120);
-        Clue failed = new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0, 0,
+        Clue failed = new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0, 0, 0,
                 List.of(new Net("c", 700)),
                 130);
-        Clue undone = new Learned("p", "", true, News.REFUND_FAILED, "re", "", 300, 0, "py_1", 0, 0, List.of(), 140);
+        Clue undone = new Learned("p", "", true, News.REFUND_FAILED, "re", "", 300, 0, "py_1", 0, 0, 0, List.of(), 140);
         Clue bounce = row(Category.CHARGE_FAILURE, "", -1000, "USD");
         assertThat(judge(NEW, paid, failed, charge(1000), refund(-300), bounce)).isEqualTo("total differs");
         assertThat(judge(NEW, paid, failed, undone, charge(1000), refund(-300), bounce, refund(300))).isEmpty();
@@ -201,7 +212,7 @@ class JudgeTest {
 
     @Test
     void aDisputeMayTakeLessThanItClaims() {
-        Clue opened = new Learned("p", "", true, News.DISPUTE_OPENED, "dp", "", 1000, 300, "", 0, 0,
+        Clue opened = new Learned("p", "", true, News.DISPUTE_OPENED, "dp", "", 1000, 300, "", 0, 0, 0,
                 List.of(new Net("disputes:USD", 700)), 150);
         assertThat(judge(OLD, collected(2), opened, row(Category.DISPUTE, "dp", -700, "USD"))).isEmpty();
         assertThat(judge(OLD, collected(2), opened, row(Category.DISPUTE, "dp", -600, "USD")))
@@ -227,7 +238,7 @@ class JudgeTest {
     }
 
     private static Clue disputed(long amount, long reinstated, long toPayer) {
-        return new Learned("p", "", true, News.DISPUTE_LOST, "du", "", amount, reinstated, "ch", 1000, 101,
+        return new Learned("p", "", true, News.DISPUTE_LOST, "du", "", amount, reinstated, "ch", 0, 1000, 101,
                 List.of(new Net("c", toPayer)), 120 + amount / 100);
     }
 
@@ -257,7 +268,7 @@ class JudgeTest {
     }
 
     private static Clue charged(long created, long time) {
-        return new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "ch", 1000, created, List.of(), time);
+        return new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "ch", 0, 1000, created, List.of(), time);
     }
 
     @Test

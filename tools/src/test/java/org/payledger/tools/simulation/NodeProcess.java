@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.consensus.replica.ReplicaDirectory;
+import org.payledger.ledger.gateway.FailedCharges;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
@@ -92,7 +93,7 @@ final class NodeProcess {
                 Long.toString(machine.bootId()), loops.first().nanoTime());
         var environment = new Node.Environment(loops, process.network(), directory, maps, chart, consensus,
                 Storage.create(plan.storeMemoryBytes(), random), plan.rebuildAfter(), new CompositeMeterRegistry(),
-                () -> 0, () -> machine.turnDelay().toNanos());
+                () -> 0, () -> machine.turnDelay().toNanos(), FailedCharges.UNKNOWN);
         loops.first().execute(() -> {
             var made = new Node(environment);
             census = new Census(process.network(), this::report);

@@ -1,0 +1,14 @@
+package org.payledger.ledger.gateway;
+
+import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Charge;
+
+/** Whoever may know more than the ledger of the charges that failed before cluster version 5. */
+@FunctionalInterface
+public interface FailedCharges {
+    /** For a ledger that has no processor's adapter before it. */
+    FailedCharges UNKNOWN = (_, _) -> CompletableFuture.completedFuture(null);
+
+    /** Lists what the ledger lacks of a charge. It is called, and completes, on the gateway's thread, and may be repeated. */
+    CompletableFuture<Void> review(Gateway gateway, Charge charge);
+}
