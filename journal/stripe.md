@@ -65,3 +65,8 @@ voided only if no other is known to be older.
 After that, 6,750 stories passed. With real processes and a stand-in that allows 25 requests a second, 120 refunds of 120
 charges that the ledger had never heard of were healed in 20 s, with 123 requests. An idle node made 2 requests in the
 40 s after a restart. Each was one run.
+
+## Leads that were no bugs
+
+- A charge that is captured after its hold has expired is only listed. The hold's funds are free by then, and its capture was refused, so there is no payment to follow.
+- Healing with clocks that are ahead, and a list with no `Date`, misses nothing once they are set right (`HealerTest.orElseNothingOnceTheyAreSetRight`).

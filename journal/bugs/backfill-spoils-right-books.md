@@ -8,7 +8,7 @@ Of 404 such stories that were right, the walk spoiled 200.
 **Cause.** The walk applied each failed refund's notice again, to end requests that version 4 had revived. But 0.4.0 itself reported as failed a refund that a failed charge had paid out.
 
 **Fix.** The walk moves no money. It lists each request that may have ended with its charge (`OldRequests`), and each other refund that such a charge may have paid out.
-That charge's next event decides. A refund that 0.4.0 never passed on, since its charge had failed already, is found only by `reconcile` or by such an event.
+That charge's next event decides. A refund that 0.4.0 never passed on, since its charge had failed already, is [listed from the charge's file](upgrade-leaves-paid-out-refund-unlisted.md).
 
 **Test.** `BackfillTest.aRequestThatMayHaveEndedWithItsChargeIsListedUntilAnEventDecides`.
 

@@ -18,7 +18,7 @@ The janitor carries each page to the keys' owners, and only then is the step log
 A fence starts the walk again if the forced shard may have lost its rows.
 
 **Still open** for a use from before 0.4.0 whose claim had expired by `finalize`. No fix is possible: its record has no trace of the key, so ledgers that paid under different keys
-are byte for byte the same. The fix also holds for a key only once the walk has passed it. Refusing meanwhile would stop every refund by key for hours on a large ledger.
+are byte for byte the same. Any key may be such a one, so the only safe rule would refuse every refund by key, for ever, on each ledger that began before 0.4.0. The fix also holds for a key only once the walk has passed it. Refusing meanwhile would stop every refund by key for hours on a large ledger.
 
 **Test.** `ReusedKeysTest`, `BackfillTest`, of which `soIsOneThatExpiredUnderAnOlderRelease` is expected to fail, `MendingTest.soIsOneFromBeforeVersion5` and
 `MendingTest.aUseOfAKeyThatWasLostIsRememberedAgain`. The model used to demand that such a refund go to the new payment, and now demands that it does not.

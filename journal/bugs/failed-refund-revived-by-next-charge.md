@@ -19,4 +19,13 @@ every charge there is one in the ledger's own format, and that would confirm the
 failed refund that no request has.
 
 **After an upgrade.** The wrong balances of version 4 outlive `finalize`. Such a request is then listed (`OldRequests`), and the failed charge's next event ends it.
-[Putting it right unasked failed](backfill-spoils-right-books.md). Before `finalize` no fix is possible, since a replica of 0.4.0 must make the same rows of each entry.
+[Putting it right unasked failed](backfill-spoils-right-books.md).
+
+**Before `finalize`** a replica of 0.4.0 must make the same rows of each entry, so a node can only send other notices, or none. Each way was played on a shard at version 4, with a payment of 1000 and a failed refund of 300.
+
+| What the node does once the next charge has collected | Result |
+|---|---|
+| Reports the failure again in the ledger's own format | 1000, but the payment is confirmed for good. The merchant keeps 1000 if that charge fails too, or captured only 600 |
+| Reports it under that charge, by its own id or by a label | Still 700 for a request with an id, since a refund keeps its first charge |
+| The same under an invented id, for a request with no id | 1000, but the payment lists a refund that never was, and a later refund of 300 with no id moves nothing |
+| Refuses that charge's events as retryable | 0, which is further from 1000 than 700 is. Stripe gives up after three days |

@@ -8,6 +8,6 @@
 
 **Fix.** Those events do not count. If one of them is too large to read, the `healing_gap` names the account and not that window.
 
-**Test.** `StripeHealingTest.theLongPastOfAnAccountThatJoinsIsReadOnce`.
+**Test.** `StripeHealingTest.theLongPastOfAnAccountThatJoinsIsReadOnce` and `anEventOfItsPastThatIsTooLargeIsListedAndHoldsUpNoOtherAccount`.
 
 **Cost.** None.

@@ -85,7 +85,8 @@ final class Notices {
 
     CompletableFuture<Reply> withdraw(Anomaly.Kind kind, String subject, String detail) {
         Command.Flag flag = flagOf(kind, subject, detail);
-        return calls.atOwner(SlotMap.slotOf(flag.subject()), shard -> calls.write(shard, new Command.Withdraw(flag, null)));
+        return calls.atOwner(SlotMap.slotOf(flag.subject()),
+                shard -> calls.write(shard, new Command.Withdraw(flag, null)));
     }
 
     CompletableFuture<Reply> withdrawUnmatched(String key, String detail) {

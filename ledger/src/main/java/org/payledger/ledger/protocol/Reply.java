@@ -208,7 +208,8 @@ public sealed interface Reply {
     /** A page of a shard's past: the uses of keys for their owners, the notices to deliver again, and the failed charges. */
     @Tag(170)
     @Since(5)
-    record Backfill(List<Parcel.OfUse> uses, List<Command.Deliver> notices, List<Charge> failed, BackfillPlace from, BackfillPlace to)
+    record Backfill(List<Parcel.OfUse> uses, List<Command.Deliver> notices, List<Charge> failed, BackfillPlace from,
+            BackfillPlace to)
             implements
                 Reply {}
 

@@ -134,7 +134,8 @@ final class Backfill {
                 }
             }
         }
-        return new Reply.Backfill(found, notices, failed, walk.place, new BackfillPlace(walk.place.round(), null, position));
+        return new Reply.Backfill(found, notices, failed, walk.place,
+                new BackfillPlace(walk.place.round(), null, position));
     }
 
     private void save(Stored next) {

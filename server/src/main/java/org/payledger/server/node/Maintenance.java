@@ -86,7 +86,8 @@ final class Maintenance implements AutoCloseable {
             // If it is forced all the same, every other shard's mending waits for its own.
             boolean needsTending = host.number() < inUse || status.forcedQuorums() > 0;
             if (status.phase() == ReplicaStatus.Phase.LEADING && needsTending) {
-                Janitor janitor = janitors.computeIfAbsent(host.number(), shard -> new Janitor(gateway, shard, charges));
+                Janitor janitor = janitors.computeIfAbsent(host.number(),
+                        shard -> new Janitor(gateway, shard, charges));
                 janitor.noteForcedQuorums(status.forcedQuorums());
                 janitor.noteSoundUntil(host.soundMicros());
                 if (host.isUnsound()) janitor.noteUnsound();

@@ -125,7 +125,8 @@ final class Adjustments {
         return Stream
                 .concat(standingRefunds().filter(this::isBooked).map(Payout::of),
                         DisputeReports.each(disputes)
-                                .map(dispute -> new Payout(false, dispute.reports().getFirst().id(), dispute.withdrawn())))
+                                .map(dispute -> new Payout(false, dispute.reports().getFirst().id(),
+                                        dispute.withdrawn())))
                 .filter(payout -> payout.amount > 0).toList();
     }
 

@@ -36,7 +36,8 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
             file.notes = file.notes.with(sighting, event);
             agrees &= naming.add(sighting.nameFor(file));
             agrees &= lookUp(file, naming, sighting);
-            if (file.hasUnsentRelease() && opened.mayHaveGoneBack()) new Recollection(ledger, naming, file).recallSent();
+            if (file.hasUnsentRelease() && opened.mayHaveGoneBack())
+                new Recollection(ledger, naming, file).recallSent();
             List<Notice> notices = file.send();
             if (!opened.save()) continue;
 

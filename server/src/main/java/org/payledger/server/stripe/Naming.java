@@ -86,7 +86,8 @@ final class Naming {
         boolean stays = name.equals(first) || file.isMistyped() || madeBy(name, file.payment)
                 || (!file.payment.isEmpty() && file.payment.equals(resolve(name, Long.MAX_VALUE)));
         boolean agrees = stays || !file.hasSentAny()
-                || contradict(first, name, "; it follows that one, but the first has been told of its refunds or disputes");
+                || contradict(first, name,
+                        "; it follows that one, but the first has been told of its refunds or disputes");
         file.moves = file.moves.namedByCancellation(false);
         if (!stays) file.forgetCancellation();
         return agrees;

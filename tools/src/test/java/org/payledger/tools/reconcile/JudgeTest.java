@@ -24,7 +24,8 @@ class JudgeTest {
     private static final Clue OLD = new Made("p", "c", 1000, "USD", 1);
 
     private static Clue learned(News news, String subject, long amount, long toPayer, long time) {
-        return new Learned("p", "", true, news, subject, "", amount, 0, "", 0, 0, 0, List.of(new Net("c", toPayer)), time);
+        return new Learned("p", "", true, news, subject, "", amount, 0, "", 0, 0, 0, List.of(new Net("c", toPayer)),
+                time);
     }
 
     private static Clue collected(long time) {
@@ -91,7 +92,8 @@ class JudgeTest {
 
     @Test
     void aDebitForLessThanItsPaymentIsBookedForItsOwnAmount() {
-        Function<Long, Clue> begun = time -> new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "py_1", 800,
+        Function<Long, Clue> begun = time -> new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "py_1",
+                800,
                 0, 0, List.of(), time);
         Clue ended = new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "py_1", 800, 800, 0,
                 List.of(new Net("c", 200)), 150);
@@ -125,7 +127,8 @@ class JudgeTest {
 
     @Test
     void aDebitWhoseFailureWasHeardOfFirstMayStraddleAnEdge() {
-        Function<Long, Clue> failed = time -> new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0, 0,
+        Function<Long, Clue> failed = time -> new Learned("p", "", true, News.PAYMENT_FAILED, "", "", 0, 0, "py_1", 0,
+                0,
                 0,
                 List.of(new Net("c", 1000)), time);
         BiFunction<Long, String, Clue> booked = (amount, source) -> new Row("p",
@@ -268,7 +271,8 @@ class JudgeTest {
     }
 
     private static Clue charged(long created, long time) {
-        return new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "ch", 0, 1000, created, List.of(), time);
+        return new Learned("p", "", true, News.PAYMENT_SUCCEEDED, "", "", 0, 0, "ch", 0, 1000, created, List.of(),
+                time);
     }
 
     @Test
