@@ -7,7 +7,7 @@ import org.payledger.ledger.model.Charge;
 @FunctionalInterface
 public interface FailedCharges {
     /** For a ledger that has no processor's adapter before it. */
-    FailedCharges UNKNOWN = (_, _) -> CompletableFuture.completedFuture(null);
+    FailedCharges UNKNOWN = (_, _) -> CompletableFuture.allOf();
 
     /** Lists what the ledger lacks of a charge. It is called, and completes, on the gateway's thread, and may be repeated. */
     CompletableFuture<Void> review(Gateway gateway, Charge charge);

@@ -188,7 +188,7 @@ public final class Gateway {
     /** The same for a notice that was listed since its key had no payment. It does nothing before cluster version 5. */
     public CompletableFuture<Void> withdrawUnmatched(String key, String detail) {
         return clusterVersion() < FIRST_VERSION_THAT_WITHDRAWS_BY_KEY
-                ? completedFuture(null)
+                ? CompletableFuture.allOf()
                 : notices.withdrawUnmatched(key, detail).thenRun(() -> {});
     }
 

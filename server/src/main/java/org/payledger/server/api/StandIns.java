@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -31,23 +32,31 @@ final class StandIns {
                 && gateway.clusterVersion() < FIRST_VERSION_THAT_REFUSES;
     }
 
-    /** Fails as retryable if the order may not be submitted yet. */
-    static CompletableFuture<Void> check(Gateway gateway, String key, Order order) {
-        if (!(order instanceof Order.Refund refund && mayConcern(gateway, order))) return completedFuture(null);
+    /** Fails as retryable if the order may not be submitted yet. A key that has its answer always may. */
+    static CompletableFuture<Boolean> check(Gateway gateway, String key, Order order) {
+        if (!(order instanceof Order.Refund refund && mayConcern(gateway, order))) return completedFuture(true);
+        return paysAgain(gateway, refund)
+                .thenCompose(
+                        again -> again ? gateway.findByKey(key).thenApply(Optional::isPresent) : completedFuture(true))
+                .thenApply(allowed -> {
+                    if (allowed) return true;
+                    throw Problem
+                            .unavailable("the processor's refund of this id stands in for an earlier request, so this"
+                                    + " one is held back until a second is reported, or an operator runs `payledger cluster finalize`");
+                });
+    }
+
+    private static CompletableFuture<Boolean> paysAgain(Gateway gateway, Order.Refund refund) {
         return gateway.find(refund.payment()).thenCompose(found -> {
             List<Line> alike = found.stream().flatMap(payment -> payment.view().lines().stream())
                     .filter(line -> line.fact().type().isRefund() && line.fact().amount() == refund.amount()).toList();
-            if (alike.stream().noneMatch(line -> line.reported()
-                    && (line.fact().id().equals(refund.refund()) || line.processorId().equals(refund.refund())))) {
-                return completedFuture(false);
-            }
-            return requests(gateway, refund, null, new HashMap<>()).thenApply(asked -> paysAgain(refund, alike, asked));
-        }).thenCompose(again -> again ? gateway.findByKey(key).thenAccept(answered -> {
-            if (answered.isEmpty()) {
-                throw Problem.unavailable("the processor's refund of this id stands in for an earlier request, so this"
-                        + " one is held back until a second is reported, or an operator runs `payledger cluster finalize`");
-            }
-        }) : completedFuture(null));
+            boolean reported = alike.stream().anyMatch(line -> line.reported()
+                    && (line.fact().id().equals(refund.refund()) || line.processorId().equals(refund.refund())));
+            return reported
+                    ? requests(gateway, refund, null, new HashMap<>())
+                            .thenApply(asked -> paysAgain(refund, alike, asked))
+                    : completedFuture(false);
+        });
     }
 
     /** A request that is paired with a notice has no line of its own. It counts again if no notice is left for it. */
