@@ -1,7 +1,6 @@
 package org.payledger.server.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.payledger.server.healing.FakeProcessor.await;
 import static org.payledger.server.stripe.StripeRig.OLD_SECRET;
 import static org.payledger.server.stripe.StripeRig.SECRET;
 import static org.payledger.server.stripe.StripeRig.signature;
