@@ -12,6 +12,6 @@ Founders that held shard 0 are not waited for, since the order may be for their 
 
 **Tests.** `ForcedMapTest.norDoesANodeOnAnOldCopyOfItsDisk`, on whole nodes, and `VouchersTest` for reports of 0.4.0.
 
-**Cost.** If those founders are lost too, shard 0 waits until they have been started on empty disks.
+**Cost.** If those founders are lost too, shard 0 waits until they have been [started on empty disks](last-survivor-waits-for-ever.md).
 
 **What was turned down.** Trusting only a node that has not restarted would leave the last copy unusable after a power cut. So would asking every node, since some are always lost when a quorum is forced.

@@ -99,7 +99,7 @@ public final class Janitor {
 
     /** Says how often the shard's quorum has been forced. Later runs mend its keys and accounts after each time. */
     public void noteForcedQuorums(int count) {
-        if (mender == null || count != forcedQuorums) mender = new Mender(calls, gateway.spans, shard, count);
+        if (mender == null || count != forcedQuorums) mender = new Mender(gateway, shard, count);
         forcedQuorums = count;
     }
 

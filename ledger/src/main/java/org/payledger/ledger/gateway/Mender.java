@@ -29,6 +29,7 @@ final class Mender {
     private final Calls calls;
     private final SpanReads spans;
     private final LostOpenings openings;
+    private final StrayResults strays;
     private final int shard;
     private final int forcedQuorums;
     /** Every move that began before this time is over. */
@@ -41,9 +42,10 @@ final class Mender {
     private long versionWalked;
     private boolean done;
 
-    Mender(Calls calls, SpanReads spans, int shard, int forcedQuorums) {
-        this.calls = calls;
-        this.spans = spans;
+    Mender(Gateway gateway, int shard, int forcedQuorums) {
+        calls = gateway.calls;
+        spans = gateway.spans;
+        strays = new StrayResults(calls, shard, gateway.rules().windowMicros());
         openings = new LostOpenings(calls, shard);
         this.shard = shard;
         this.forcedQuorums = forcedQuorums;
@@ -93,7 +95,7 @@ final class Mender {
             settled = calls.clock();
             LostMoves moves = new LostMoves(calls, shard, null);
             return moves.areHomesSettled().thenCompose(areSettled -> areSettled
-                    ? walkAround(List.of(), List.of()).thenCompose(_ -> new StrayResults(calls, shard).adopt())
+                    ? walkAround(List.of(), List.of()).thenCompose(_ -> strays.adopt())
                             .thenCompose(_ -> calls.write(shard, Mended.set(mended, forcedQuorums)))
                             .thenApply(_ -> true)
                     : moves.stranded()

@@ -54,6 +54,14 @@ final class Reclaimer {
         });
     }
 
+    /** Lists that the mending cannot end at cluster version 4, and fails. */
+    static CompletableFuture<Reply> awaitFinalizing(Calls calls, int shard) {
+        return calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard " + shard,
+                "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
+                        + " replace the lost nodes and run `payledger cluster finalize`"))
+                .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+    }
+
     private CompletableFuture<Search> searchFor(Doubt open) {
         return lostTime.start().thenCombine(lostTime.moves(), (start, moves) -> {
             Doubt wide = LostTime.widen(open, start, moves);
@@ -126,10 +134,7 @@ final class Reclaimer {
         private CompletableFuture<Reply> requireTaken(Reply reply) {
             if (reply instanceof Reply.Ok) return completedFuture(reply);
             if (!(reply instanceof Reply.Later)) return failedFuture(Unavailable.whileMending(shard));
-            return calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard " + shard,
-                    "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
-                            + " replace the lost nodes and run `payledger cluster finalize`"))
-                    .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+            return awaitFinalizing(calls, shard);
         }
     }
 }

@@ -4,55 +4,99 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
+import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /**
- * A forced quorum commits a deposed leader's last entries, which may claim and execute keys whose slots the lost replicas
- * went on to give away. This brings those claims to the slots' present owners, so that the keys do not pay again.
+ * Ties a forced shard's own results to their keys on other shards, so that those do not pay again. A deposed leader's last entries
+ * may claim and execute keys whose slots the lost replicas went on to give away. And a <b>rival</b>, which is another survivor that was forced
+ * before this one, may have lacked some results, whose claims were then renewed.
  */
 final class StrayResults {
     private final Calls calls;
     private final int shard;
+    private final long windowMicros;
+    private final LostTime lostTime;
+    /** A shard with no password is at cluster version 4, where no owner can take a claim. */
+    private boolean canAdopt;
 
-    StrayResults(Calls calls, int shard) {
+    StrayResults(Calls calls, int shard, long windowMicros) {
         this.calls = calls;
         this.shard = shard;
+        this.windowMicros = windowMicros;
+        lostTime = new LostTime(calls, shard);
     }
 
-    /** No shard may be in doubt. A shard with no password is at cluster version 4, where no owner can take a claim. */
+    /** No shard may be in doubt. */
     CompletableFuture<Boolean> adopt() {
-        LostTime lostTime = new LostTime(calls, shard);
-        // Widening a doubt of no slots leaves just those that the shard has sent.
-        SlotMap none = new SlotMap(0, shard + 2, List.of(new SlotMap.Range(0, shard + 1)));
-        return calls.doubts(shard).thenCombine(lostTime.exists(), (state, exists) -> exists && state.password() != null)
-                .thenCompose(applies -> applies
-                        ? lostTime.widen(new Doubt(shard, Integer.MAX_VALUE, Long.MAX_VALUE, none, null))
-                                .thenCompose(sent -> sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent))
-                        : completedFuture(true));
+        return calls.doubts(shard).thenAccept(state -> canAdopt = state.password() != null)
+                .thenCompose(_ -> lostTime.exists())
+                .thenCompose(
+                        applies -> applies ? ofSentSlots().thenCompose(_ -> afterRivals()) : completedFuture(true));
     }
 
-    private CompletableFuture<Boolean> adoptAll(Doubt sent) {
+    private CompletableFuture<Boolean> ofSentSlots() {
+        // Widening a doubt of no slots leaves just those that the shard has sent.
+        SlotMap none = allOf(shard + 1);
+        return lostTime.widen(new Doubt(shard, Integer.MAX_VALUE, Long.MAX_VALUE, none, null)).thenCompose(
+                sent -> !canAdopt || sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent, true));
+    }
+
+    /** A rival has left fences on the other shards that this one lacks. A result that it lost may be of a claim from a window before. */
+    private CompletableFuture<Boolean> afterRivals() {
+        return Futures.all(IntStream.range(0, calls.shards()).boxed().toList(), this::fencesOn).thenCompose(fences -> {
+            OptionalLong parted = fences.stream().flatMap(List::stream)
+                    .filter(doubt -> !fences.get(shard).contains(doubt) || looksLikeAnyOther(doubt))
+                    .mapToLong(Doubt::after).min();
+            return parted.isEmpty()
+                    ? completedFuture(true)
+                    : adoptAll(new Doubt(shard, Integer.MAX_VALUE, Math.max(0, parted.getAsLong() - windowMicros),
+                            allOf(shard), null), false);
+        });
+    }
+
+    /** At cluster version 4, two survivors that know of no committed time put up the same fence. */
+    private static boolean looksLikeAnyOther(Doubt doubt) {
+        return doubt.id() == null && doubt.after() == 0;
+    }
+
+    /** Those that this shard's forced quorums have put up. */
+    private CompletableFuture<List<Doubt>> fencesOn(int other) {
+        return calls.read(other, new Query.GetRegister(Mended.FENCES_REGISTER))
+                .thenApply(reply -> Mended.fences(((Reply.Value) reply).register()).stream()
+                        .filter(doubt -> doubt.shard() == shard && doubt.forcedQuorums() > 0).toList());
+    }
+
+    private SlotMap allOf(int owner) {
+        return new SlotMap(0, shard + 2, List.of(new SlotMap.Range(0, owner)));
+    }
+
+    /** @param evenUnclaimed whether a key's owner may never have had its claim */
+    private CompletableFuture<Boolean> adoptAll(Doubt covered, boolean evenUnclaimed) {
         long until = calls.clock();
         return Futures.loop(new byte[0],
-                cursor -> calls.read(shard, new Query.ImpliedClaims(sent, until, cursor)).thenCompose(reply -> {
+                cursor -> calls.read(shard, new Query.ImpliedClaims(covered, until, cursor)).thenCompose(reply -> {
                     Reply.Parcels page = (Reply.Parcels) reply;
-                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel))
+                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel, evenUnclaimed))
                             .thenApply(_ -> Optional.of(page.cursor()).filter(next -> next.length > 0));
                 }));
     }
 
-    private CompletableFuture<Reply> adopt(Parcel.OfClaim own) {
+    private CompletableFuture<Reply> adopt(Parcel.OfClaim own, boolean evenUnclaimed) {
         int slot = own.key().slot();
         return calls.atOwner(slot, owner -> calls.read(owner, new Query.ClaimOf(own.key().prefix())))
                 .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.KeyClaim found)) return replace(own, 0);
+                    if (!(reply instanceof Reply.KeyClaim found))
+                        return evenUnclaimed ? replace(own, 0) : completedFuture(reply);
                     Claim claim = found.claim();
                     if (claim.time() == own.claim().time() || !found.key().equals(own.key())) {
                         return completedFuture(Reply.OK);
@@ -66,6 +110,7 @@ final class StrayResults {
 
     /** Former owners keep the replaced claim, and in a move the later of two wins. So the result needs a later one. */
     private CompletableFuture<Reply> replace(Parcel.OfClaim own, long replaced) {
+        if (!canAdopt) return Reclaimer.awaitFinalizing(calls, shard);
         return calls.write(shard, new Command.Restate(own.key(), own.claim().time())).thenCompose(restated -> {
             if (!(restated instanceof Reply.Claimed later)) return completedFuture(restated);
             Command adopt = new Command.Adopt(

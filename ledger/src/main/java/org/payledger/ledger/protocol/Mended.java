@@ -1,6 +1,8 @@
 package org.payledger.ledger.protocol;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Register;
 
 /** The register in which a shard keeps how many of its forced quorums have had their accounts mended. */
@@ -8,10 +10,22 @@ public final class Mended {
     public static final String REGISTER = "mended";
     /** Another, for the latest time known to have been committed with nothing left to mend. */
     public static final String SOUND_REGISTER = "sound";
+    /** One that is never set. It shows the doubts of the shard's fences, except on a leader of release 0.4.0. */
+    public static final String FENCES_REGISTER = "fences";
     /** The count of a shard that has unmended accounts from a backup, or from another shard. */
     public static final int DUE = -1;
 
+    private record Fenced(List<Doubt> doubts) {}
+
     private Mended() {}
+
+    public static Register ofFences(List<Doubt> doubts) {
+        return new Register(1, Codec.of(Fenced.class).encode(new Fenced(doubts)));
+    }
+
+    public static List<Doubt> fences(Register register) {
+        return register.version() == 0 ? List.of() : Codec.of(Fenced.class).decode(register.value()).doubts;
+    }
 
     public static int count(Register register) {
         return register.value().length == Integer.BYTES ? ByteBuffer.wrap(register.value()).getInt() : 0;

@@ -58,6 +58,10 @@ final class Fences {
         return state.password;
     }
 
+    List<Doubt> doubts() {
+        return state.all.stream().map(Fence::doubt).toList();
+    }
+
     /** Gives a password to the fences that were put up before there were any. */
     void beginEntry() {
         if (state.password == null && !state.all.isEmpty()) changePassword(0);
@@ -144,7 +148,7 @@ final class Fences {
 
     /** Where the search for a doubt's claims starts. A rival survivor may have parted from the shard's log earlier. */
     long searchAfter(Doubt doubt) {
-        return state.all.stream().map(Fence::doubt)
+        return doubts().stream()
                 .filter(rival -> rival.shard() == doubt.shard() && rival.forcedQuorums() >= doubt.forcedQuorums())
                 .mapToLong(Doubt::after).reduce(doubt.after(), Math::min);
     }

@@ -99,6 +99,11 @@ public final class LostClaims {
         return isSound() ? answer.get() : doubts();
     }
 
+    Reply getRegister(String name) {
+        return new Reply.Value(
+                name.equals(Mended.FENCES_REGISTER) ? Mended.ofFences(fences.doubts()) : registers.get(name));
+    }
+
     Reply setRegister(Command.SetRegister command) {
         if (command.name().equals(Mended.SOUND_REGISTER) && fences.barsFrame()) return fences.refusal();
         Reply reply = registers.set(command);

@@ -71,7 +71,6 @@ public final class Shard {
     private final ImpliedClaims implied;
     private final KeyedOrders keyed;
     private final AccountReads accounts;
-    private final Registers registers;
     private final Backfill backfill;
     private final KeyedCommand keyedCommand = new KeyedCommand();
     private final SuccessNotice success = new SuccessNotice();
@@ -107,9 +106,8 @@ public final class Shard {
         spans = new Spans(rules, header, territory, book, postings, holds);
         mending = new Mending(header, territory, book, postings, spans);
         keys = new KeyBook(store, rules, header, territory);
-        registers = new Registers(store);
         fences = new Fences(store, header, keys);
-        lost = new LostClaims(store, header, territory, fences, registers);
+        lost = new LostClaims(store, header, territory, fences, new Registers(store));
         implied = new ImpliedClaims(territory, journal, keys, fences);
         anomalies = new Anomalies(number, genesis, store, rules, header);
         overdue = new OverduePayments(store, rules, header, journal, anomalies);
@@ -479,7 +477,7 @@ public final class Shard {
             case Query.Recount asked -> recount.answer(asked);
             case Query.Status _ -> new Reply.Status(status());
             case Query.Anomalies list -> anomalies.list(list);
-            case Query.GetRegister(String name) -> new Reply.Value(registers.get(name));
+            case Query.GetRegister(String name) -> lost.getRegister(name);
             case Query.Debtors(byte[] cursor) -> postings.debts.page(cursor, book);
             case Query.IdleParts(byte[] cursor) -> spans.idleParts(cursor);
             case Query.ParkedKeys(byte[] cursor) -> early.due(cursor);

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -99,15 +100,25 @@ final class ForcedQuorumTest {
                 seed -> new LossStory(seed, seed % 4 == 3).atVersion4().withPausedNode().withFinalizingOrders());
     }
 
+    /** No slots move in these stories. */
+    @Test
+    void aRivalOfAnEarlierSurvivorMayBeForced() {
+        tell(seeds(SEEDS / 2), seed -> new LossStory(2 * seed, false).runWithRivals());
+    }
+
     private static LongStream seeds(long count) {
         return LongStream.range(FIRST, FIRST + count);
     }
 
-    /** A failure does not stop the other seeds, so that a long run names them all. */
     private static void play(LongStream seeds, LongFunction<LossStory> story) {
+        tell(seeds, seed -> story.apply(seed).run());
+    }
+
+    /** A failure does not stop the other seeds, so that a long run names them all. */
+    private static void tell(LongStream seeds, LongConsumer story) {
         List<Executable> outcomes = seeds.parallel().<Executable>mapToObj(seed -> {
             try {
-                story.apply(seed).run();
+                story.accept(seed);
                 return () -> {};
             } catch (RuntimeException | AssertionError failure) {
                 return () -> fail("seed " + seed, failure);

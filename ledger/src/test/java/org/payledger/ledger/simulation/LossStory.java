@@ -181,6 +181,25 @@ final class LossStory {
                         .isInstanceOf(Outcome.Applied.class));
     }
 
+    /** All is sent again after one loss, and then the replicas that lacked nothing before it are forced after all. */
+    void runWithRivals() {
+        openAccounts();
+        trade(30);
+        int[] losers = losers();
+        List<Runnable> rivals = IntStream.of(losers).mapToObj(shard -> world.shards.get(shard).keepRival()).toList();
+        for (Runnable loss : List.<Runnable>of(() -> lose(losers, true), () -> rivals.forEach(Runnable::run))) {
+            loss.run();
+            janitors = IntStream.range(0, shards).mapToObj(shard -> new Janitor(gateway, shard)).toList();
+            race();
+            sweep(6);
+            openAccounts();
+            checkKeys();
+            trade(10);
+            sweep(3);
+            check();
+        }
+    }
+
     void moveAndUpgrade() {
         for (int i = random.nextInt(1, 4); i > 0; i--) {
             for (int paid = 0; paid < 12; paid++) {

@@ -159,6 +159,21 @@ final class SimulatedShard {
         forcedQuorums++;
     }
 
+    /** Keeps a replica out of all that follows. The result forces the quorum on that one. */
+    Runnable keepRival() {
+        List<LogEntry> itsLog = List.copyOf(log);
+        List<Circumstances> itsCircumstances = List.copyOf(circumstances);
+        int itsForcedQuorums = forcedQuorums;
+        return () -> {
+            log.clear();
+            log.addAll(itsLog);
+            circumstances.clear();
+            circumstances.addAll(itsCircumstances);
+            forcedQuorums = itsForcedQuorums;
+            loseAllBut(log.size());
+        };
+    }
+
     boolean wasForced() {
         return forcedQuorums > 0;
     }

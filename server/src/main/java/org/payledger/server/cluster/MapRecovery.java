@@ -46,7 +46,7 @@ public final class MapRecovery {
         return shards.isEmpty()
                 ? List.of()
                 : List.of("After its forced quorum, shard 0 waits to hear from the leaders of the shards " + shards
-                        + ". Start their nodes, or force their quorums too.");
+                        + ". Start their nodes, or force their quorums too. If one of them never started, start the lost nodes on empty disks.");
     }
 
     /** Asks the nodes once, if the map is being recovered. */

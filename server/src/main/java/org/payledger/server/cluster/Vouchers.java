@@ -19,12 +19,17 @@ record Vouchers(ClusterMap map, List<NodeReport> reports) {
 
     /** Whether one of their maps shows it if the shard was founded, unless most of its founders' disks are lost or have gone back. */
     boolean speakFor(int shard) {
+        List<Integer> answering = reports.stream().map(NodeReport::node).toList();
+        // Even if all of these have lost their disks, nobody is left who could know better.
+        if (map.members().stream().map(Member::id)
+                .allMatch(node -> RollCall.mayPassBy(map, node) || answering.contains(node)))
+            return true;
         Placement placement = map.placements().get(shard);
         // Those that held shard 0 may be the very nodes whose loss the order is for.
         List<Integer> founders = (placement.holders().isEmpty() ? placement.goal() : placement.holders()).stream()
                 .filter(founder -> !map.placements().getFirst().members().contains(founder)).toList();
-        long answering = reports.stream().map(NodeReport::node).filter(founders::contains).count();
-        return answering >= Math.min(founders.size(), map.replicas() / 2 + 1)
+        return founders.stream().filter(answering::contains).count() >= Math.min(founders.size(),
+                map.replicas() / 2 + 1)
                 && reports.stream()
                         .anyMatch(report -> !RollCall.mayPassBy(map, report.node()) && report.remembersRollCalls());
     }

@@ -286,6 +286,28 @@ final class ForcedMapTest {
         });
     }
 
+    /** They can become whole only by reading shard 0, which waits for their word. */
+    @Test
+    void unlessNoOtherNodeIsLeft() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            openAccounts(script);
+            script.add(0, 3, 2);
+            script.kill(1, 3);
+            script.change(0, map -> map.withShards(2));
+            script.runFor(2);
+            script.kill(0);
+            script.forceWithMap(2, 0);
+            script.runFor(10);
+            assertThat(script.node(2).report().problems()).anyMatch(problem -> problem.contains("on empty disks"));
+
+            IntStream.of(0, 1).forEach(cluster::erase);
+            script.start(0, 1);
+            cluster.demand("the growth", () -> cluster.map().slots().shards() == 2);
+            assertThat(script.callers.await(new ReadAccount(CUSTOMERS.getFirst(), null)).status()).isEqualTo(200);
+        }
+    }
+
     /** Such a node takes its map for whole, as does one of 0.4.0 on an empty disk. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

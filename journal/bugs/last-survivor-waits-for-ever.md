@@ -1,0 +1,13 @@
+# A leaving survivor waited for ever for a shard that had never started
+
+**Found by** the tester of operations, a model. It came of [the fix for empty disks](empty-node-vouches-for-foundings.md), and no release had it.
+
+**How it showed.** A node was about to be replaced, and a growth was waiting, when both other nodes were lost. The node was forced, and then answered nothing, whatever the operator did.
+
+**Cause.** It needed the word of a staying node that had kept its map. A node on a new disk gets that back only by reading shard 0, which was waiting for it.
+
+**Fix.** Once every staying node answers, the survivor takes in their maps and goes on, since nobody is left who could know more (`Vouchers`). `status` now says to start the lost nodes on empty disks.
+
+**Test.** `ForcedMapTest.unlessNoOtherNodeIsLeft`.
+
+**Cost.** If the new shard did start, and every disk that knew of it is lost, its payments are lost with no notice.
