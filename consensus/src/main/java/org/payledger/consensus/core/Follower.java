@@ -93,7 +93,7 @@ final class Follower implements Role {
         long match = Math.min(verified, log.synced());
         // An answer that would be followed by another when a write ends waits for that one.
         if (match <= acknowledged && !ticked && !(prompt && match == verified)) return;
-        raft.send(leader, new Message.Ack(raft.term(), round, raft.voice(), match));
+        raft.send(leader, new Message.Ack(raft.term(), round, raft.voice(), match, raft.applied));
         acknowledged = match;
         owesAnswer = false;
         prompt = false;

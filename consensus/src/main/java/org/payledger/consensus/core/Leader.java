@@ -17,6 +17,8 @@ public final class Leader implements Role {
     static final long COPY_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
     /** A follower that lacks less than this would not hold up commits if it became a voter. */
     static final int NEAR_BYTES = 1 << 20;
+    /** A new leader has this many election timeouts to apply the entries before its own. */
+    private static final int REPLAY_TIMEOUTS = 5;
     private static final Comparator<Progress> PROMPT_FIRST = Comparator.comparing((Progress follower) -> follower.spare)
             .thenComparingLong(follower -> -follower.match).thenComparingLong(follower -> -follower.round);
 
@@ -27,6 +29,7 @@ public final class Leader implements Role {
     private final ReadRounds rounds = new ReadRounds();
     private final Thrift thrift;
     private final long firstIndex;
+    private final long electedAt;
     private long commit;
     private long bytesAtTick;
     private boolean ticked;
@@ -38,6 +41,7 @@ public final class Leader implements Role {
         this.raft = raft;
         this.roster = roster;
         log = raft.log;
+        electedAt = raft.now;
         bytesAtTick = log.endBytes();
         thrift = new Thrift(raft, followers.values());
         List<Long> nonces = new ArrayList<>();
@@ -212,6 +216,8 @@ public final class Leader implements Role {
         heirTold = false;
         if (heir != Raft.NOBODY && raft.now >= handOverBy) heir = Raft.NOBODY;
         if (!isVoter(raft.self) && log.commit() >= firstIndex) handOver();
+        if (raft.applied < firstIndex && raft.now - electedAt > REPLAY_TIMEOUTS * raft.timing.timeout())
+            handOverToOneThatHasReplayed();
         thrift.review(mayChangeMembers());
         paceLaggards();
         noteHoldings();
@@ -256,6 +262,13 @@ public final class Leader implements Role {
         if (prompt) confirmRound();
         thrift.waiting(rounds.isInFlight() || log.commit() < log.last().index());
         tellHeir();
+    }
+
+    /** The longest log wins an election, even if its replica is the last that could serve. */
+    private void handOverToOneThatHasReplayed() {
+        for (Progress follower : followers.values()) {
+            if (follower.applied >= firstIndex && handOver(follower.node)) return;
+        }
     }
 
     private void noteHoldings() {

@@ -35,9 +35,14 @@ public sealed interface Message {
         }
     }
 
-    /** Says that a follower has synced the leader's log up to an index. */
+    /** Says that a follower has synced the leader's log up to an index, and how far it has applied it. */
     @Tag(2)
-    record Ack(long term, long round, Voice voice, long match) implements Message {}
+    record Ack(long term, long round, Voice voice, long match,
+            @Since(value = 5, ignorable = true) @Nullable Long applied) implements Message {
+        public Ack(long term, long round, Voice voice, long match) {
+            this(term, round, voice, match, null);
+        }
+    }
 
     /** Says that an append did not fit, and after which index the leader should try next. */
     @Tag(3)

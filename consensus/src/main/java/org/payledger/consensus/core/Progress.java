@@ -21,6 +21,8 @@ final class Progress {
     /** The last entry that it has synced, and the latest round that it has answered, under its present nonce. */
     long match;
     long round;
+    /** What it last said that it had applied, or 0. */
+    long applied;
     long heardAt;
     long sentRound;
     long sentAt;
@@ -106,6 +108,7 @@ final class Progress {
     void acknowledged(Message.Ack ack) {
         hear(ack.voice(), ack.round());
         match = Math.max(match, ack.match());
+        applied = Objects.requireNonNullElse(ack.applied(), 0L);
         next = Math.max(next, match + 1);
         if (match >= log.checkpoint().index()) offered = null;
         pastOffer |= offered != null && match > offered.index();

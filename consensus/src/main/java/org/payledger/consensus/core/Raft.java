@@ -34,6 +34,7 @@ public final class Raft {
     final RaftLog log;
     final Holdings holdings = new Holdings();
     long now;
+    long applied;
     /** Binding elections that this replica has stood in since it last knew a leader. */
     int candidacies;
 
@@ -128,6 +129,11 @@ public final class Raft {
     /** Sets the time. Nothing falls due until {@link #ready}, so that the messages that have arrived come first. */
     public void advanceTo(long nanos) {
         now = nanos;
+    }
+
+    /** Says how far the state machine has got. That decides nothing but who is best fit to lead. */
+    public void hasApplied(long index) {
+        applied = index;
     }
 
     /** Called once in each heartbeat's time. */

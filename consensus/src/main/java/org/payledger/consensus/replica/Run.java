@@ -212,6 +212,7 @@ final class Run<A> {
     private void apply() {
         applyDeferred = false;
         applier.applySome();
+        raft.hasApplied(applier.applied());
         reads.serveSome(confirmedRound(), applier.applied());
         deferWork();
     }

@@ -1,8 +1,9 @@
 package org.payledger.consensus.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After all replicas have lost power, only the longest log can win, and its replica may be the last to have replayed it. */
 class ReplayingLeaderTest {
@@ -18,10 +19,27 @@ class ReplayingLeaderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A leader does not know how much its followers have applied", withExceptions = AssertionError.class)
     void theTwoThatHaveReplayedServeMeanwhile() {
         restartAllWithTheLongestLogStillReplaying();
         group.write(1);
+    }
+
+    @Test
+    void whileNoneHasReplayedTheLeadStaysWhereItIs() {
+        group.write(5);
+        List<Integer> all = List.of(0, 1, 2);
+        all.forEach(group::losePower);
+        for (int node : all) {
+            group.start(node);
+            group.node(node).diary().stalled = true;
+        }
+        group.runFor(5_000);
+        int leader = group.status(0).leader();
+        assertThat(all).contains(leader);
+        for (int looks = 0; looks < 100; looks++) {
+            group.runFor(100);
+            assertThat(group.status(0).leader()).isEqualTo(leader);
+        }
     }
 
     private Diary restartAllWithTheLongestLogStillReplaying() {
