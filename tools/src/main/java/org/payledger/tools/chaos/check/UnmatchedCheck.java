@@ -57,13 +57,13 @@ record UnmatchedCheck(History history, Listing.Exceptions listing, Listed listed
                 .filter(each -> each.operation() instanceof Notify notify && payments.isAmbiguous(notify, each.sent()))
                 .mapToLong(Exchange::sent).min().orElse(Long.MAX_VALUE);
         for (Exchange exchange : history.exchanges()) {
-            if (exchange.sent() < firstExpiry || !(exchange.operation() instanceof Notify notify)
-                    || notify.paymentKey() == null
+            if (!(exchange.operation() instanceof Notify notify) || notify.paymentKey() == null
                     || !(notify.channel() instanceof Operation.Channel.Dated(Instant dated)))
                 continue;
             Known payment = payments.namedBy(notify, exchange.sent());
             Instant made = payment == null ? null : times.get(payment.id());
             if (payment == null || made == null || payments.isAmbiguous(notify, exchange.sent())) continue;
+            if (exchange.sent() < firstExpiry && payment.equals(payments.namedBy(notify, 0))) continue;
             int status = exchange.reply().status();
             findings.expect(FACTS, dated.isBefore(made)
                     ? status != 200 || dated.plus(rules.window()).plus(rules.allowance()).isAfter(made)
