@@ -12,6 +12,8 @@ final class ChunkPool {
     static final int LARGE_BYTES = HugePages.BYTES;
     /** A memtable's first chunks are small, as most tables are. */
     static final int SMALL_BYTES = 1 << 16;
+    /** No budget counts the unused end of a chunk, so large ones go only to what is twice their size already. */
+    static final int SMALL_UP_TO_BYTES = 2 * LARGE_BYTES;
 
     private static final int STOCK = 8;
     /** Frees the chunks of a store that was never closed. */

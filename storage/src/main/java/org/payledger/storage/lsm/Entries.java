@@ -28,7 +28,7 @@ final class Entries {
     private static final int LENGTHS = Long.BYTES;
     private static final int KEY = LENGTHS + Integer.BYTES;
     private static final int ALIGNMENT = 8;
-    private static final int SMALL_CHUNKS = 16;
+    private static final int SMALL_CHUNKS = ChunkPool.SMALL_UP_TO_BYTES / ChunkPool.SMALL_BYTES;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.LARGE_BYTES / ALIGNMENT);
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
     private static final int FIRST_ADDRESS = 1;

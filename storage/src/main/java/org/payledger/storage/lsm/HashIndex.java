@@ -14,7 +14,7 @@ final class HashIndex {
     private static final int PAGE_BYTES = 1 << PAGE_BITS;
     private static final int OFFSET_MASK = PAGE_BYTES - Long.BYTES;
     private static final int FULL_PAGE_KEYS = PAGE_BYTES / Long.BYTES * 4 / 5;
-    private static final int SMALL_PAGES = 8;
+    private static final int SMALL_PAGES = ChunkPool.SMALL_UP_TO_BYTES / PAGE_BYTES;
     private static final byte[] EMPTY_PAGE = new byte[PAGE_BYTES];
 
     private final Chunks chunks;
