@@ -3,11 +3,14 @@ package org.payledger.storage.lsm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -42,6 +45,28 @@ class MemtableTest {
                 assertScan(new MemtableCursor(now, UndoLog.LATEST, from, false), rows.tailMap(from, true), limit);
             }
         }
+        memtable.release();
+    }
+
+    /** A node with many shards has hundreds of this size, and no budget counts what they leave unused. */
+    @Example
+    void aMemtableTakesHugePagesOnlyBeyondAFewMegabytes() {
+        LsmStorage storage = new LsmStorage(1 << 20, new Random(1));
+        ChunkPool.Chunk spare = storage.chunks.take(ChunkPool.LARGE_BYTES);
+        storage.chunks.give(spare);
+        Memtable memtable = new Memtable(storage, new UndoLog(storage.chunks), false, 0, Memtable::recycle);
+        Probe probe = new Probe(Probe.Placing.of(Shape.ALL.getFirst(), storage.secret));
+        IntFunction<Probe> keyOf = row -> probe.set(ByteBuffer.allocate(4).putInt(row).array(), 0, 4);
+        while (memtable.entries.bytes() < 3 << 20)
+            memtable.put(keyOf.apply(memtable.keys()), new byte[8], 0, 8);
+        assertThat(storage.chunks.take(ChunkPool.LARGE_BYTES)).isSameAs(spare);
+
+        storage.chunks.give(spare);
+        while (memtable.keys() < ChunkPool.SMALL_UP_TO_BYTES / Long.BYTES)
+            memtable.put(keyOf.apply(memtable.keys()), new byte[8], 0, 8);
+        assertThat(storage.chunks.take(ChunkPool.LARGE_BYTES)).isNotSameAs(spare);
+        assertThat(IntStream.range(0, memtable.keys()).filter(row -> memtable.locate(keyOf.apply(row)) == Entries.NONE))
+                .isEmpty();
         memtable.release();
     }
 
