@@ -95,8 +95,7 @@ final class Holds {
     /** Whether an open hold may be past its expiry time, by the clocks or by the time that has really passed. */
     boolean isInDoubt(Recorded hold) {
         return leaps.dateHasReached(((Cause.Hold) hold.cause()).expires(), hold.time())
-                || dueAt(hold) - leaps.witnessed.microsSince(hold.time())
-                        - leaps.slowing.microsSince(hold) <= header.clock;
+                || dueAt(hold) - leaps.unseenSince(hold.time()) - leaps.slowing.microsSince(hold) <= header.clock;
     }
 
     Recorded release(Recorded hold, boolean expired) {
@@ -163,7 +162,7 @@ final class Holds {
             // Earlier releases allowed this many for each tick.
             allowance = EXPIRIES_PER_ENTRY;
         }
-        sweep();
+        if (sweep()) leaps.forgetSome();
         catchUpDoubted();
         if (mayBeOpen && !placedSinceTick) recall();
         placedSinceTick = false;

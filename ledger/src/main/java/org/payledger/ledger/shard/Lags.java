@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -27,6 +28,10 @@ final class Lags {
     /** Keeps a lag, unless it is about the same as the last. */
     void note(long time, long lag) {
         if ((lag == 0 && lags.isEmpty()) || Math.abs(lag - at(time)) <= Leaps.TOLERANCE_MICROS) return;
+        put(time, lag);
+    }
+
+    void put(long time, long lag) {
         rows.put(RowKeys.timed(prefix, time, 0), new Gap(time, time + lag));
         lags.put(time, lag);
     }
@@ -34,6 +39,21 @@ final class Lags {
     long at(long time) {
         Map.Entry<Long, Long> last = lags.floorEntry(time);
         return last == null ? 0 : last.getValue();
+    }
+
+    long atOrFirst(long time) {
+        return lags.isEmpty() ? 0 : at(Math.max(time, lags.firstKey()));
+    }
+
+    boolean isEmpty() {
+        return lags.isEmpty();
+    }
+
+    /** Drops the first lag, if the next began at a time that is of no more interest. */
+    void forgetOne(LongPredicate isPast) {
+        Long second = lags.isEmpty() ? null : lags.higherKey(lags.firstKey());
+        if (second != null && isPast.test(second))
+            rows.delete(RowKeys.timed(prefix, lags.pollFirstEntry().getKey(), 0));
     }
 
     Map<Long, Long> after(long time) {

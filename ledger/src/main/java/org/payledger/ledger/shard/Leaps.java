@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Order;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.protocol.Reply;
@@ -22,6 +23,7 @@ final class Leaps {
     /** As for a leader's stopwatch, so that one monotonic clock that has jumped ages no hold by more. */
     private static final long LONGEST_WITNESSED_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long LONGEST_OUTAGE_MICROS = TimeUnit.DAYS.toMicros(7);
+    private static final long LONGEST_HOLD_MICROS = TimeUnit.SECONDS.toMicros(Order.Hold.MAX_SECONDS);
 
     final Slowing slowing;
     final Witnessed witnessed;
@@ -35,6 +37,7 @@ final class Leaps {
     private final Lags lags;
     /** Behind the later half of the clocks. That may be one wrong clock, so it excuses a hold only while it lasts, or once it has proved right. */
     private final Lags ties;
+    private final ClockSteps steps;
     private long dateMicros;
     private boolean dateIgnored;
     /** How far the clocks have jumped ahead of the leader's date, while the nodes doubt that. */
@@ -56,6 +59,7 @@ final class Leaps {
         });
         lags = new Lags(store, RowKeys.LAG);
         ties = new Lags(store, RowKeys.TIE);
+        steps = new ClockSteps(store);
     }
 
     /** Takes how far the clocks are beyond the next log entry's date. It is negated if only half of them are. */
@@ -84,6 +88,8 @@ final class Leaps {
         long tie = lagBehindLaterHalf(time);
         // A tie that ends in a stop is dated before the leap, which would otherwise seem to prove it right.
         ties.note(header.ageing.watchedUntil(stopwatch) || tie >= ties.at(time) ? time : time - 1, tie);
+        if (header.follows(RuleVersion.V0_5))
+            steps.note(time, clocks() - (time - microsUpTo(time) + slowing.totalMicros()));
     }
 
     /** Called before another shard's time carries the clock forward. */
@@ -119,8 +125,35 @@ final class Leaps {
     /** The latest that the date may be, by the clocks. */
     long latestDate() {
         // A date that is only a little behind ledger time is skew between clocks, and not the end of a jump.
-        long clocks = dateMicros + doubtedMicros + tiedMicros;
-        return header.clock - clocks <= TOLERANCE_MICROS ? Math.max(header.clock, clocks) : clocks;
+        return header.clock - clocks() <= TOLERANCE_MICROS ? Math.max(header.clock, clocks()) : clocks();
+    }
+
+    /** How much of the time that the log did not see may really have passed since a time, beyond what the date shows. */
+    long unseenSince(long time) {
+        long hidden = latestDate() < header.clock ? steps.microsSince(time, microsSince(time)) : 0;
+        return Math.max(hidden, witnessed.microsSince(time));
+    }
+
+    /** Forgets a little of what happened before any open hold was placed. All holds that are due must have been released. */
+    void forgetSome() {
+        if (!header.follows(RuleVersion.V0_5)) return;
+        lags.forgetOne(this::isBeforeAllHolds);
+        ties.forgetOne(this::isBeforeAllHolds);
+        steps.offsets.forgetOne(this::isBeforeAllHolds);
+        witnessed.forgetOne(this::isBeforeAllHolds);
+        Long second = totals.isEmpty() ? null : totals.higherKey(totals.firstKey());
+        if (second == null || !isBeforeAllHolds(second)) return;
+        // The index of holds is ordered by the sum of all leaps, so the next takes over this one's length.
+        rows.delete(key(totals.pollFirstEntry().getKey()));
+        rows.put(key(second), new Gap(second - microsUpTo(second), second));
+    }
+
+    private boolean isBeforeAllHolds(long time) {
+        return time + LONGEST_HOLD_MICROS + microsSince(time) < header.clock;
+    }
+
+    private long clocks() {
+        return dateMicros + doubtedMicros + tiedMicros;
     }
 
     /** The lag at a time, less what has since gone because the clocks came back, and not because ledger time caught up. */
@@ -128,8 +161,18 @@ final class Leaps {
         long lag = lags.at(time);
         if (!header.follows(RuleVersion.V0_5)) return Math.min(lag, lagMicros());
         if (lag == 0) return 0;
-        for (Map.Entry<Long, Long> later : lags.after(time).entrySet())
-            lag = Math.min(lag, later.getValue() + microsUpTo(later.getKey()) - microsUpTo(time));
+        long since = time;
+        long before = lag;
+        long proved = 0;
+        for (Map.Entry<Long, Long> later : lags.after(time).entrySet()) {
+            long leap = microsUpTo(later.getKey()) - microsUpTo(since);
+            // A leap in which the clocks came back may be a stop, during which they were put right.
+            long cameBack = Math.max(0, before - later.getValue() - leap);
+            proved += Math.max(0, leap - cameBack);
+            since = later.getKey();
+            before = later.getValue();
+            lag = Math.min(lag, before + proved);
+        }
         return lag;
     }
 
@@ -184,8 +227,12 @@ final class Leaps {
     private void note(long from, long to, long beyondMicros) {
         if (to - from <= beyondMicros || !header.follows(RuleVersion.V0_3) || header.clock == 0) return;
         Gap leap = new Gap(from, to);
-        rows.put(RowKeys.timed(RowKeys.LEAP, to, 0), leap);
+        rows.put(key(to), leap);
         count(leap);
+    }
+
+    private static byte[] key(long end) {
+        return RowKeys.timed(RowKeys.LEAP, end, 0);
     }
 
     private void count(Gap leap) {

@@ -22,6 +22,7 @@ public final class RowKeys {
     static final byte[] LEAP = {'l'};
     static final byte[] LAG = {'L'};
     static final byte[] TIE = {'='};
+    static final byte[] CLOCK_STEPS = {'~'};
     static final byte[] HOLDS_DATED = {'D'};
     static final byte[] WITNESSED = {'W'};
     static final byte[] SLOWING = {'w'};

@@ -23,8 +23,12 @@ final class Slowing {
 
     /** @param micros negative if another shard's time has made up for some */
     void add(long micros) {
-        totalMicros = Objects.requireNonNullElse(totalMicros, 0L) + micros;
+        totalMicros = totalMicros() + micros;
         totals.put(RowKeys.SLOWING, totalMicros);
+    }
+
+    long totalMicros() {
+        return Objects.requireNonNullElse(totalMicros, 0L);
     }
 
     boolean hasBegun() {

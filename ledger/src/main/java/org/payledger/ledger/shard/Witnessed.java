@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.payledger.ledger.protocol.Gap;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
@@ -26,6 +27,11 @@ final class Witnessed {
         long total = Math.min(leap.length(), seen.getOrDefault(leap.to(), 0L) + micros);
         seen.put(leap.to(), total);
         rows.put(RowKeys.timed(RowKeys.WITNESSED, leap.to(), 0), new Gap(leap.to() - total, leap.to()));
+    }
+
+    void forgetOne(LongPredicate isPast) {
+        if (!seen.isEmpty() && isPast.test(seen.firstKey()))
+            rows.delete(RowKeys.timed(RowKeys.WITNESSED, seen.pollFirstEntry().getKey(), 0));
     }
 
     long microsSince(long time) {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -186,28 +185,6 @@ final class ClockJumpsTest extends LedgerScript {
         sweepAfter(600_000_000);
         assertThat(held()).isZero();
         assertThat(reason(submit(key, capture))).isEqualTo(Refusal.Reason.HOLD_ENDED);
-    }
-
-    @Test
-    void aHoldIsNotCapturedAfterItsShardsDowntime() {
-        assertNoCaptureAfterDowntime();
-    }
-
-    @Test
-    @ExpectedToFail(value = "only another shard saw the time pass, and its word is taken for a jump", withExceptions = AssertionError.class)
-    void norIfAllClocksAreBehind() {
-        setDates(-DAY);
-        assertNoCaptureAfterDowntime();
-    }
-
-    private void assertNoCaptureAfterDowntime() {
-        Order capture = new Order.Capture(hold(20).id(), 100, 0, Metadata.NONE);
-        for (int second = 0; second < 40; second++) {
-            world.pass(1_000_000);
-            world.await(gateway.calls.write(1, new Command.Tick()));
-        }
-        world.restart(0);
-        assertThatThrownBy(() -> submit(key, capture)).isInstanceOf(Unavailable.class);
     }
 
     /** The hold is on the home or on another part, and so is the debit. */

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Gateway;
@@ -250,6 +251,24 @@ final class LedgerTimeTest {
         cluster.scheduler.runFor(Duration.ofSeconds(610));
         assertThat(assertApplied(cluster, "capture", capture).time())
                 .isGreaterThan(cluster.machine(0).wallMicros() - 1_000_000);
+    }
+
+    /** Either the hold is placed while a jump is in doubt, or the clocks are still behind at its capture. */
+    @ParameterizedTest
+    @CsvSource({"1, -1", "-1, 0"})
+    void wrongClocksHideNoFullStopFromACapture(int hoursBeforeTheHold, int hoursDuringTheStop) {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(hoursBeforeTheHold)));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        Order capture = captureOf(cluster, "hold", 15);
+        cluster.ids().forEach(id -> cluster.machine(id).kill());
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(hoursDuringTheStop)));
+        cluster.scheduler.runFor(Duration.ofSeconds(16));
+        cluster.ids().forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
+                .hasMessage("the clocks have jumped past the hold's expiry time");
     }
 
     private Cluster started(Plan plan) {

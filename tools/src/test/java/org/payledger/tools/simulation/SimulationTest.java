@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quick share of the seeds. {@link Seeds} runs more. */
 final class SimulationTest {
@@ -17,12 +16,6 @@ final class SimulationTest {
         assertThat(results.stream().flatMap(result -> result.reached().stream())).containsAll(Rare.IN_A_FEW_SEEDS);
         assertThat(results.stream().filter(result -> result.reached().contains(Rare.READ_ON_A_LOOP)).count())
                 .as("seeds in which a loop waited for its disk").isLessThanOrEqualTo(results.size() / 4);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a capture succeeds after its hold's expiry time", withExceptions = AssertionError.class)
-    void noHoldIsCapturedLateIfItsShardStopsAmidJumpsOfAllClocks() {
-        LongStream.of(9_144_435, 9_209_136).forEach(Run::of);
     }
 
     @Test

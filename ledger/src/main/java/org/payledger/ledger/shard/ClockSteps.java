@@ -1,0 +1,40 @@
+package org.payledger.ledger.shard;
+
+import org.payledger.ledger.store.Store;
+
+/**
+ * The steps of the clocks that no replica saw pass. Clocks that are behind ledger time cannot be compared with a hold's
+ * expiry time, and a stop then makes no leap. But they still run, so the stop is a step ahead.
+ */
+final class ClockSteps {
+    /** How far the clocks were beyond the time that had been seen. Only the differences mean anything. */
+    final Lags offsets;
+
+    ClockSteps(Store store) {
+        offsets = new Lags(store, RowKeys.CLOCK_STEPS);
+    }
+
+    void note(long time, long offset) {
+        if (offsets.isEmpty()) offsets.put(time, offset);
+        else
+            offsets.note(time, offset);
+    }
+
+    /**
+     * How much unseen time may have passed since a time.
+     *
+     * @param leapt how far ledger time has leapt since, which includes a stop that only other shards' time has shown
+     */
+    long microsSince(long time, long leapt) {
+        long ahead = 0;
+        long back = 0;
+        long before = offsets.atOrFirst(time);
+        for (long offset : offsets.after(time).values()) {
+            ahead += Math.max(0, offset - before);
+            back += Math.max(0, before - offset);
+            before = offset;
+        }
+        // Steps ahead that the clocks have taken back were no time. If they are now much further back, that proves nothing.
+        return Math.min(Math.max(ahead, leapt), Math.abs(ahead - back));
+    }
+}

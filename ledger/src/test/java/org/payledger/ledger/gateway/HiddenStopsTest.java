@@ -1,0 +1,212 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.simulation.World;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.store.Table;
+
+/** Stops of a hold's shard that ledger time does not show for what they are, since the clocks are wrong or have been. */
+final class HiddenStopsTest extends LedgerScript {
+    private static final long SECOND = 1_000_000;
+    private static final long HOUR = 3600 * SECOND;
+
+    private final String ann = customer(0, 1000);
+    private final String shop = merchant(2);
+
+    @BeforeEach
+    void startEveryShard() {
+        setDates(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -DAY})
+    void aHoldIsNotCapturedAfterItsShardsDowntime(long offset) {
+        setDates(offset);
+        Holds holds = new Holds();
+        passWithoutShard0();
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterAFullStopWhileAllClocksAreBehind(boolean placedMeanwhile) {
+        if (placedMeanwhile) setDates(-DAY);
+        Holds holds = new Holds();
+        setDates(-DAY);
+        stop(40 * SECOND, -DAY);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    /** The clocks are right, and ledger time is still ahead of them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAfterAJumpThatHasBeenUndone(boolean placedBefore) {
+        Holds holds = placedBefore ? new Holds() : null;
+        stop(0, 2 * HOUR);
+        stop(0, 0);
+        if (holds == null) holds = new Holds();
+        stop(40 * SECOND, 0);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @Test
+    void norIfTheClocksGoBackAfterTheStop() {
+        Holds holds = new Holds();
+        stop(40 * SECOND, 0);
+        setDates(-DAY);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @Test
+    void norIfTheyGoBackDuringAStopThatAnotherShardSaw() {
+        Holds holds = new Holds();
+        IntStream.range(0, 4).forEach(shard -> world.setDate(shard, -DAY));
+        passWithoutShard0();
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @Test
+    @ExpectedToFail(value = "this looks exactly like a short stop with a smaller step back", withExceptions = AssertionError.class)
+    void norIfTheyGoBackDuringAFullStop() {
+        Holds holds = new Holds();
+        stop(40 * SECOND, -DAY);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    /** Ledger time had not followed the wrong date, so the stop is no catching up with it. */
+    @Test
+    void norIfClocksThatWereAheadArePutRightDuringTheStop() {
+        stop(0, 365 * DAY);
+        Holds holds = new Holds();
+        stop(40 * SECOND, 0);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2 * HOUR})
+    void clocksThatGoBackAndReturnCostAHoldNothing(long earlierJump) {
+        stop(0, earlierJump);
+        stop(0, 0);
+        Order capture = captureOf(20);
+        for (int round = 0; round < 3; round++) {
+            stop(0, -DAY);
+            stop(0, 0);
+        }
+        world.pass(18 * SECOND);
+        applied(capture);
+    }
+
+    @Test
+    void aHoldThatIsPlacedWhileTheClocksAreBehindIsCapturedOnceTheyAreRight() {
+        setDates(-DAY);
+        Order capture = captureOf(20);
+        stop(0, 0);
+        applied(capture);
+    }
+
+    @Test
+    void leapsFromBeforeVersion5AreNotTakenForALaterStop() {
+        var old = new World(1, LedgerRules.defaults(1), 1, 0);
+        old.follow(RuleVersion.V0_4);
+        Gateway caller = old.newGateway();
+        old.await(caller.createAccount(new AccountDefinition(ann, AccountKind.CUSTOMER, USD, 100, 0)));
+        old.await(caller.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
+        old.pass(DAY);
+        old.restart(0);
+        var hold = value(old.await(caller.submit("hold", new Order.Hold(ann, shop, 100, USD, 20, Metadata.NONE))));
+        old.follow(RuleVersion.V0_5);
+        old.await(caller.tick(0));
+        old.setDate(0, -HOUR);
+        value(old.await(caller.submit("capture", new Order.Capture(hold.id(), 100, 0, Metadata.NONE))));
+    }
+
+    /** Each month has two full stops and a wrong date, and the longest hold lives through all of those of its year. */
+    @Test
+    void whatIsKeptOfStopsAndJumpsEndsWithTheLongestHold() {
+        live(13);
+        int rows = registers();
+        Order capture = captureOf(Order.Hold.MAX_SECONDS);
+        live(12);
+        sweepAfter(5 * DAY);
+        assertThat(account(ann).held().signum()).isOne();
+        assertThatThrownBy(() -> submit(capture)).isInstanceOf(Unavailable.class);
+        sweepAfter(DAY);
+        assertThat(reason(submit(capture))).isEqualTo(Refusal.Reason.HOLD_ENDED);
+        live(13);
+        assertThat(registers()).isLessThanOrEqualTo(rows + 8);
+
+        captureOf(20);
+        stop(40 * SECOND, 0);
+        world.pass(19 * SECOND);
+        world.await(gateway.tick(0));
+        assertThat(account(ann).held().signum()).isOne();
+        world.pass(2 * SECOND);
+        applied(payment(ann, shop, 1000, 0));
+    }
+
+    private void live(int months) {
+        for (int month = 0; month < months; month++) {
+            stop(DAY, 365 * DAY);
+            stop(DAY, 0);
+            sweepAfter(30 * DAY);
+        }
+    }
+
+    private int registers() {
+        int[] rows = {0};
+        world.store(0).scan(Table.REGISTERS, new byte[0], (_, _) -> ++rows[0] > 0);
+        return rows[0];
+    }
+
+    /** A stop of 40 s outlasts one of these. */
+    private final class Holds {
+        private final Order brief = captureOf(39);
+        private final Order lasting = captureOf(43);
+
+        void assertOnlyTheLongOneIsCaptured() {
+            assertThatThrownBy(() -> submit(keyOn(1), brief)).isInstanceOf(Unavailable.class);
+            applied(lasting);
+            assertThat(account(ann).held().longValueExact()).isEqualTo(100);
+        }
+    }
+
+    private Order captureOf(long seconds) {
+        Order hold = new Order.Hold(ann, shop, 100, USD, seconds, Metadata.NONE);
+        return new Order.Capture(applied(hold).id(), 100, 0, Metadata.NONE);
+    }
+
+    private void passWithoutShard0() {
+        for (int second = 0; second < 40; second++) {
+            world.pass(SECOND);
+            world.await(gateway.calls.write(1, new Command.Tick()));
+        }
+        world.restart(0);
+    }
+
+    /** All shards stop, and start again with their clocks off by so much. */
+    private void stop(long micros, long offset) {
+        world.pass(micros);
+        IntStream.range(0, 4).forEach(world::restart);
+        setDates(offset);
+    }
+
+    private void setDates(long offset) {
+        IntStream.range(0, 4).forEach(shard -> world.setDate(shard, offset));
+        IntStream.range(0, 4).forEach(shard -> world.await(gateway.tick(shard)));
+    }
+}
