@@ -45,6 +45,20 @@ public final class Frames {
         return in.readFixed();
     }
 
+    /** Whether a frame of queries asks for nothing that the passing of time could change. False for a malformed one. */
+    public static boolean isTimeless(byte[] frame) {
+        try {
+            Decoder in = new Decoder(frame);
+            for (open(in); in.hasMore();) {
+                Query query = QUERIES.read(in);
+                if (!(query instanceof Query.GetRegister || query instanceof Query.Doubts)) return false;
+            }
+            return true;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
     /** A frame of queries without the first so many. */
     public static byte[] withoutQueries(byte[] frame, int count) {
         Decoder in = new Decoder(frame);

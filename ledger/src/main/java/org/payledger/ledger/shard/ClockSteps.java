@@ -7,6 +7,9 @@ import org.payledger.ledger.store.Store;
  * expiry time, and a stop then makes no leap. But they still run, so the stop is a step ahead.
  */
 final class ClockSteps {
+    /** Clocks that have come so many times nearer to where they once were have been put right, and so tell of no stop. */
+    private static final int NEARER = 8;
+
     /** How far the clocks were beyond the time that had been seen. Only the differences mean anything. */
     final Lags offsets;
 
@@ -26,15 +29,19 @@ final class ClockSteps {
      * @param leapt how far ledger time has leapt since, which includes a stop that only other shards' time has shown
      */
     long microsSince(long time, long leapt) {
+        long then = offsets.atOrFirst(time);
+        long now = then;
         long ahead = 0;
-        long back = 0;
-        long before = offsets.atOrFirst(time);
         for (long offset : offsets.after(time).values()) {
-            ahead += Math.max(0, offset - before);
-            back += Math.max(0, before - offset);
-            before = offset;
+            ahead += Math.max(0, offset - now);
+            now = offset;
         }
         // Steps ahead that the clocks have taken back were no time. If they are now much further back, that proves nothing.
-        return Math.min(Math.max(ahead, leapt), Math.abs(ahead - back));
+        long unseen = Math.min(Math.max(ahead, leapt), Math.abs(now - then));
+        for (long earlier : offsets.upTo(time).values()) {
+            if (Math.abs(now - earlier) < Math.abs(then - earlier) / NEARER)
+                unseen = Math.min(unseen, Math.abs(now - earlier));
+        }
+        return unseen;
     }
 }

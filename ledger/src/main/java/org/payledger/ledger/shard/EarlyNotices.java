@@ -108,8 +108,18 @@ final class EarlyNotices {
         return reply;
     }
 
+    /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. */
+    void giveUpIfOverdue(KeyHash key) {
+        Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
+        if (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched) {
+            parked.drain(key, queue,
+                    notices -> notices.forEach(notice -> anomalies.unmatched(key.slot(), queue.key(), notice)));
+        }
+    }
+
     /** Keeps a notice that has just arrived, on the shard that decides about it. */
     Reply park(KeyHash key, Command.DeliverByKey command) {
+        giveUpIfOverdue(key);
         Queue queue = parked.open(key);
         if (queue != null && queue.next() >= MAX_PER_KEY && !parked.has(key, command.notice())) {
             return anomalies.unmatched(key.slot(), command.key(), command.notice());

@@ -66,6 +66,7 @@ final class KeyedOrders {
 
     /** A claim that is being made can have no result yet, and its row takes the position of a transaction made now. */
     private Reply claimFirst(KeyedCommand command) {
+        if (header.parkedKeys > 0) early.giveUpIfOverdue(command.key());
         boolean sharesRow = header.follows(RuleVersion.V0_4);
         Reply reply = Reply.LATER;
         if (command.hasOrder() && command.shard == territory.shard) {

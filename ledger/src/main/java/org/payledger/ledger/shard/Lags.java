@@ -56,6 +56,10 @@ final class Lags {
             rows.delete(RowKeys.timed(prefix, lags.pollFirstEntry().getKey(), 0));
     }
 
+    Map<Long, Long> upTo(long time) {
+        return lags.headMap(time, true);
+    }
+
     Map<Long, Long> after(long time) {
         return lags.tailMap(time, false);
     }

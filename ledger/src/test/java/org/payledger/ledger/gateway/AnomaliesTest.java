@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
@@ -35,6 +37,20 @@ final class AnomaliesTest extends LedgerScript {
         sweepAfter(DAY / 2);
         assertThat(openAnomalies()).isEmpty();
         sweepAfter(DAY / 2);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+    }
+
+    /** The key's shard is the customer's or another, and a later fact may come first. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "1, true"})
+    void aFactIsNotAppliedAfterTheWindowEvenIfNoSweepHasComeToIt(int keyShard, boolean laterFact) {
+        String key = keyOn(keyShard);
+        world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "old", 40)));
+        world.pass(DAY + 1_000_000);
+        if (laterFact) world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "new", 7)));
+        submit(key, payment(ann, shop, 100, 0));
+        sweepAfter(0);
+        assertThat(balance(shop)).isEqualTo(laterFact ? 93 : 100);
         assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
     }
 

@@ -119,6 +119,20 @@ final class HiddenStopsTest extends LedgerScript {
         applied(capture);
     }
 
+    /** Ledger time stays ahead of the right clocks throughout. */
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR, HOUR})
+    void soIsOneThatIsPlacedAmidFurtherFaultsAfterAJump(long offset) {
+        stop(0, 2 * HOUR);
+        stop(0, 0);
+        stop(0, offset);
+        Holds holds = new Holds();
+        stop(0, 0);
+        stop(0, offset);
+        stop(40 * SECOND, 0);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
     @Test
     void leapsFromBeforeVersion5AreNotTakenForALaterStop() {
         var old = new World(1, LedgerRules.defaults(1), 1, 0);

@@ -55,8 +55,9 @@ public final class ApiServer implements AutoCloseable {
         Function<EventLoop, Gateway> gateways = loop -> made.computeIfAbsent(loop, options.gateways());
         EventLoop background = options.listener().loops().next();
         traffic = new Traffic(options.registry());
+        // With a gateway of its own, the lease shares no frame with reads that may have to wait for a log entry.
         keys = new ApiKeys(options.rootKeyHash(), options.keyCacheFile(), NettyLoop.of(background),
-                gateways.apply(background), options.keyCluster());
+                options.gateways().apply(background), options.keyCluster());
 
         new WriteRoutes(traffic).addTo(routes);
         routes.stream("/v1/stream", Permission.READ);

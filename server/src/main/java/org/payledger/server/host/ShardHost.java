@@ -23,6 +23,7 @@ import org.payledger.ledger.gateway.ShardPort;
 import org.payledger.ledger.gateway.ShardPort.Access;
 import org.payledger.ledger.gateway.Unavailable;
 import org.payledger.ledger.protocol.FrameCheck;
+import org.payledger.ledger.protocol.Frames;
 import org.payledger.ledger.shard.HeldBack;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.shard.Shard;
@@ -288,7 +289,8 @@ public final class ShardHost {
     private void read(Shard shard, Frame frame, Caller caller) {
         if (shard.forcedQuorums() < replica.status().forcedQuorums())
             afterAnEntry(caller, () -> submit(Access.READ, frame, caller));
-        else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(loop.nanoTime() / 1000))
+        else if (shard.mayHaveOpenHolds() && !timekeeper.isStateRecent(loop.nanoTime() / 1000)
+                && !Frames.isTimeless(frame.calls()))
             afterAnEntry(caller, () -> reads.offer(frame.calls(), caller));
         else
             reads.offer(frame.calls(), caller);

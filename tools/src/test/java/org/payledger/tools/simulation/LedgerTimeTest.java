@@ -209,6 +209,18 @@ final class LedgerTimeTest {
         assertThat(held(cluster)).isZero();
     }
 
+    /** The lease of the API keys rests on these two reads. A balance must wait, since it depends on the time. */
+    @Test
+    void anOpenHoldMakesNoReadOfARegisterWaitForSlowDisks() {
+        Cluster cluster = started(Plan.calm());
+        placeHold(cluster);
+        cluster.ids().forEach(id -> cluster.machine(id).setDiskHangs(true));
+        cluster.scheduler.runFor(Duration.ofMillis(1100));
+        int forced = call(cluster, gateway -> gateway.register(0, "any").thenCompose(_ -> gateway.forcedQuorums(0)));
+        assertThat(forced).isZero();
+        assertThatThrownBy(() -> held(cluster)).hasMessageContaining("no leader that answers");
+    }
+
     @Test
     void aNewLedgerThatRestartsAYearAheadKeepsItsTime() {
         Plan calm = Plan.calm();
