@@ -1,42 +1,38 @@
 package org.payledger.ledger.shard;
 
-import java.nio.ByteBuffer;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.store.Store;
-import org.payledger.ledger.store.Table;
 
 /**
  * Finds the holds that are still open although the clocks are past their expiry times. If the clocks are right, their funds
  * are free, so no debit that those would pay may be refused for good. It lists each account's holds by those times.
  */
 final class DoubtedHolds {
-    private static final int ROWS_PER_PAGE = 1000;
-
     private record Listed(long amount, long placedAt) {}
 
     /** Lists the holds from before version 5. */
     final HoldWalk walk;
 
-    private final Rows<Listed> rows;
+    private final AccountHolds<Listed> rows;
     private final Header header;
     private final Leaps leaps;
 
     DoubtedHolds(Store store, Header header, Leaps leaps) {
-        rows = new Rows<>(store, Table.DEADLINES, Listed.class);
+        rows = new AccountHolds<>(store, RowKeys.HOLDS_BY_DATE, Listed.class);
         this.header = header;
         this.leaps = leaps;
         walk = new HoldWalk(store, RowKeys.HOLDS_DATED, this::watch);
     }
 
     void watch(Recorded hold) {
-        if (header.follows(RuleVersion.V0_5))
-            rows.put(key(hold), new Listed(((Cause.Hold) hold.cause()).amount(), hold.time()));
+        Cause.Hold terms = (Cause.Hold) hold.cause();
+        if (header.follows(RuleVersion.V0_5)) rows.put(hold, terms.expires(), new Listed(terms.amount(), hold.time()));
     }
 
     void forget(Recorded hold) {
-        if (header.follows(RuleVersion.V0_5)) rows.delete(key(hold));
+        if (header.follows(RuleVersion.V0_5)) rows.delete(hold, ((Cause.Hold) hold.cause()).expires());
     }
 
     /** What such holds have set aside, or all that is held if that cannot be told yet, or not from one page. */
@@ -44,24 +40,9 @@ final class DoubtedHolds {
         if (!header.follows(RuleVersion.V0_5) || account.sums().held().signum() == 0) return Exact.ZERO;
         // A leap puts a deadline off by no more than its length.
         if (!walk.isPast(leaps.latestDate() + leaps.microsSince(0))) return account.sums().held();
-        byte[] prefix = prefix(account.id());
-        Rows.Page<Listed> page = rows.page(prefix,
-                key -> RowKeys.startsWith(key, prefix) && expiry(key, prefix) <= leaps.latestDate(), ROWS_PER_PAGE);
+        Rows.Page<Listed> page = rows.upTo(account.id(), leaps.latestDate(), AccountHolds.ROWS_PER_PAGE);
         if (page.next().length > 0) return account.sums().held();
-        return page.rows().stream().filter(row -> leaps.dateHasReached(expiry(row.key(), prefix), row.value().placedAt))
+        return page.rows().stream().filter(row -> leaps.dateHasReached(AccountHolds.timeOf(row.key()), row.value().placedAt))
                 .map(row -> Exact.valueOf(row.value().amount)).reduce(Exact.ZERO, Exact::add);
-    }
-
-    private static long expiry(byte[] key, byte[] prefix) {
-        return ByteBuffer.wrap(key).getLong(prefix.length);
-    }
-
-    private static byte[] key(Recorded hold) {
-        Cause.Hold terms = (Cause.Hold) hold.cause();
-        return RowKeys.timed(prefix(terms.customer()), terms.expires(), hold.position());
-    }
-
-    private static byte[] prefix(String account) {
-        return RowKeys.concat(RowKeys.HOLDS_BY_DATE, RowKeys.marks(account));
     }
 }

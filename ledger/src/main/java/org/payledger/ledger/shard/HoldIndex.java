@@ -1,13 +1,11 @@
 package org.payledger.ledger.shard;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.store.Store;
-import org.payledger.ledger.store.Table;
 
 /**
  * Each account's open holds in the order in which they expire, so that a debit or a read need not wait for the sweep of
@@ -15,27 +13,25 @@ import org.payledger.ledger.store.Table;
  * are added a page at a time, the soonest to expire first.
  */
 final class HoldIndex {
-    private static final int ROWS_PER_PAGE = 1000;
-
     final HoldWalk walk;
 
-    private final Rows<Long> amounts;
+    private final AccountHolds<Long> amounts;
     private final Header header;
     private final Leaps leaps;
 
     HoldIndex(Store store, Header header, Leaps leaps) {
-        amounts = new Rows<>(store, Table.DEADLINES, Long.class);
+        amounts = new AccountHolds<>(store, RowKeys.HOLDS_BY_ACCOUNT, Long.class);
         this.header = header;
         this.leaps = leaps;
         walk = new HoldWalk(store, RowKeys.HOLDS_INDEXED, this::add);
     }
 
     void add(Recorded hold) {
-        amounts.put(key(hold), ((Cause.Hold) hold.cause()).amount());
+        amounts.put(hold, timeOf(hold), ((Cause.Hold) hold.cause()).amount());
     }
 
     void remove(Recorded hold) {
-        amounts.delete(key(hold));
+        amounts.delete(hold, timeOf(hold));
     }
 
     /** Whether every hold that has expired is in the index. */
@@ -45,28 +41,19 @@ final class HoldIndex {
 
     /** Some of an account's expired holds. Each key ends with the hold's position. */
     Rows.Page<Long> expired(String account, int limit) {
-        byte[] prefix = prefix(account);
-        long now = header.clock - leaps.microsUpTo(header.clock);
-        return amounts.page(prefix,
-                key -> RowKeys.startsWith(key, prefix) && ByteBuffer.wrap(key).getLong(prefix.length) <= now, limit);
+        return amounts.upTo(account, header.clock - leaps.microsUpTo(header.clock), limit);
     }
 
     /** The sum of an account's expired holds, or null if that would take more than a page to tell. */
     @Nullable
     Exact expiredAmount(String account) {
         if (!isCurrent()) return null;
-        Rows.Page<Long> page = expired(account, ROWS_PER_PAGE);
+        Rows.Page<Long> page = expired(account, AccountHolds.ROWS_PER_PAGE);
         List<Exact> each = page.map(row -> Exact.valueOf(row.value()));
         return page.next().length > 0 ? null : each.stream().reduce(Exact.ZERO, Exact::add);
     }
 
-    private byte[] key(Recorded hold) {
-        Cause.Hold terms = (Cause.Hold) hold.cause();
-        return RowKeys.timed(prefix(terms.customer()), terms.expires() - leaps.microsUpTo(hold.time()),
-                hold.position());
-    }
-
-    private static byte[] prefix(String account) {
-        return RowKeys.concat(RowKeys.HOLDS_BY_ACCOUNT, RowKeys.marks(account));
+    private long timeOf(Recorded hold) {
+        return ((Cause.Hold) hold.cause()).expires() - leaps.microsUpTo(hold.time());
     }
 }

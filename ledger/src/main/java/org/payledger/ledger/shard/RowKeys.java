@@ -42,7 +42,7 @@ public final class RowKeys {
     static final int SLOT_BYTES = 2;
     static final int KEY_BYTES = 18;
     static final int RESULT_BYTES = 24;
-    private static final int POSITION_BYTES = 6;
+    static final int POSITION_BYTES = 6;
     private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
