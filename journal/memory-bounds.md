@@ -73,9 +73,9 @@ A share is of the heap. "Each loop" and "each replica" multiply, so replicas are
 | Gaps in the age of keys | Faults of clocks | 32 for each replica |
 | Cuts, verifications, findings, health checkers, events that wait to be healed | Operators, faults | 256, 16, 25 of a kind, 256 and 20,000 |
 | Totals, API keys, the cluster's map | Currencies, keys, nodes | What operators create |
-| Leaps and lags of ledger time | Full stops, and steps of a majority's clocks of over a second | **None.** Each takes about 90 B on each replica, for ever |
+| Leaps and lags of ledger time | Full stops, and steps of a majority's clocks of over a second | Those of the last 366 days, at about 200 B each on each replica. [It had no bound](bugs/leaps-kept-for-ever.md) |
 
-The last grows with faults, and not with load. Ten leaps a day for ten years come to 3 MB for a replica. Dropping old leaps would change a stored rule, since a hold's place in its index depends on them, and was left.
+The last grows with faults, and not with load. Ten leaps a day come to under 1 MB for a replica.
 
 | Outside the heap | Grows with | Bound |
 |---|---|---|

@@ -1,15 +1,24 @@
-# A hold is captured late if its shard stops while all clocks are behind
+# A hold was captured late if its shard stopped while the clocks were behind ledger time
 
-**Open.** **Found by** the simulation of whole nodes, in seed 9104070 on 985bd03d.
+**Fixed, unless the clocks are set back during a full stop or the stop looks like their return.** **Found by** the simulation of whole nodes, in seed 9104070 on 985bd03d.
 
-**How it showed.** All clocks were two days behind, and failing disks restarted a shard's replicas. A hold of one second was captured 1.3 s after `expires`.
+**How it showed.** All clocks were two days behind, and failing disks restarted a shard's replicas. A hold of one second was captured 1.3 s after `expires`. On real processes, with clocks an hour behind, a hold of 12 s was
+captured after a stop of 14 s. Right clocks did the same once a jump of two hours had been undone, since ledger time then stays ahead for five days. 0.4.0 does both.
 
-Two seeds on 207756b6 fail the same check, and their causes were not traced. In 9209136 all clocks jumped both ways around power losses, and a hold of two seconds was captured 0.65 s after `expires`.
-In 9144435 the clocks were a year ahead, and stepped by another 0.93 s as the leader was killed. That capture bears a time 0.93 s after `expires`, but was really at most 17 ms late, so the fault may be the model's.
+**Cause.** A capture after a stop was refused only if the date was past `expires`. A date that is behind ledger time never is, and makes no leap either.
 
-**Cause.** No replica saw the stop, and the date is behind ledger time, so it shows nothing. Another shard's time then carries this one's forward, which counts as a leap and ages no hold.
+**Fix.** Clocks that are behind still run. From cluster version 5, a shard notes each step of over a second that the clocks make against the time that it saw pass (`ClockSteps`). While they are behind ledger time, a capture counts the steps
+ahead since the hold was placed, or the leaps to another shard's time if those are more. It counts no more than the clocks have moved in all, either way, so a jump that is undone costs nothing. No hold ends sooner for this, and clocks that are
+not behind are judged as before.
 
-**What was considered.** If every shard stops, nothing is left that knows how long, so no fix is possible. If another ran on, its time is evidence, but a frame's time does not say whether it was seen or leapt to.
-Doubting every such leap would make holds uncapturable on a shard that follows another's jump, against `anotherShardsJumpDoesNotEvenDelayACapture`. Frames could carry the time that was seen. Nothing was built.
+**What failed.** The first version took every step ahead for a stop. In 6 of 200 seeds in which all clocks jump, a hold that had been placed amid several jumps then could never be captured, though the clocks were right again. Now clocks that come
+eight times nearer to where they once were have been put right, and only the remaining distance counts.
 
-**Test.** `ClockJumpsTest.norIfAllClocksAreBehind`, which is expected to fail. The test before it passes with right clocks. `SimulationTest` expects the two seeds to fail.
+Frames could have carried the time that their sender has seen. That was not built: it changes every frame, and says nothing after a full stop, which the date does show.
+
+**What is left, and why no fix is possible.** Take a stop of 40 s during which the clocks are set back by a day, and one of 1 s during which they are set back by 39 s less. The nodes start with the same files and readings in both. The second
+is also what undoing a jump at a restart looks like, after which captures must succeed. In the same way, a stop of 6 s with clocks that are 5 s behind equals a stop of 1 s during which they are put right.
+
+**Tests.** `HiddenStopsTest`, and `LedgerTimeTest.wrongClocksHideNoFullStopFromACapture`. `HiddenStopsTest.norIfTheyGoBackDuringAFullStop` is expected to fail.
+
+**Cost.** One small row for each step, and one more comparison for each entry. While ledger time is ahead, clocks that step ahead to a place where they never were shorten the time in which open holds can be captured by that much. Those can still be voided.

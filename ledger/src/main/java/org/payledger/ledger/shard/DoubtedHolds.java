@@ -42,7 +42,8 @@ final class DoubtedHolds {
         if (!walk.isPast(leaps.latestDate() + leaps.microsSince(0))) return account.sums().held();
         Rows.Page<Listed> page = rows.upTo(account.id(), leaps.latestDate(), AccountHolds.ROWS_PER_PAGE);
         if (page.next().length > 0) return account.sums().held();
-        return page.rows().stream().filter(row -> leaps.dateHasReached(AccountHolds.timeOf(row.key()), row.value().placedAt))
+        return page.rows().stream()
+                .filter(row -> leaps.dateHasReached(AccountHolds.timeOf(row.key()), row.value().placedAt))
                 .map(row -> Exact.valueOf(row.value().amount)).reduce(Exact.ZERO, Exact::add);
     }
 }

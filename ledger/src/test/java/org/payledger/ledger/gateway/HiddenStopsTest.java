@@ -9,15 +9,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.payledger.ledger.simulation.World;
-import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.simulation.World;
 import org.payledger.ledger.store.Table;
 
 /** Stops of a hold's shard that ledger time does not show for what they are, since the clocks are wrong or have been. */
