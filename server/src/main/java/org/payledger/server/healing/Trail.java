@@ -80,6 +80,7 @@ final class Trail {
         boolean fresh = !stored.steps.isEmpty() && (stored.steps.getLast().second == second
                 || (stored.steps.getLast().second < second && noted != null && !noted.isOlderThan(STRIDE)));
         if (fresh && stored.losses.containsAll(losses)) return true;
+        Moment began = Moment.now(host.clock());
         // The position was saved on this shard, whose clock is therefore past every write that it stands for.
         long now = host.ledger().call(gateway -> gateway.status(0)).get().clock();
         List<Step> steps = new ArrayList<>(stored.steps.stream().filter(step -> step.second <= second).toList());
@@ -91,7 +92,7 @@ final class Trail {
         if (set.isEmpty()) return false;
         version = set.get().version();
         stored = next;
-        noted = Moment.now(host.clock());
+        noted = began;
         return true;
     }
 

@@ -84,10 +84,15 @@ public final class ClusterOptions {
         return namedFile().map(file -> file.resolveSibling("")).orElse(DEFAULT_DIR);
     }
 
+    /** How long each request is retried. */
+    public Duration timeout() {
+        return Duration.ofSeconds(timeoutSeconds);
+    }
+
     /** A new client. Keep it for the whole command. */
     public LedgerClient client() {
         try {
-            ClientBuilder builder = LedgerClient.builder(urls(), apiKey()).timeout(Duration.ofSeconds(timeoutSeconds));
+            ClientBuilder builder = LedgerClient.builder(urls(), apiKey()).timeout(timeout());
             ca().ifPresent(builder::trust);
             return builder.build();
         } catch (IllegalArgumentException e) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +69,12 @@ public final class LoadClient implements AutoCloseable {
 
     /** Sends to one node after another until an answer is not retryable, or {@code patience} has run out. */
     public void sendRetrying(Request request, Duration patience, Consumer<Response> done) {
+        sendUntil(request, patience, Predicate.not(Response::retryable), done);
+    }
+
+    private void sendUntil(Request request, Duration patience, Predicate<Response> isFinal, Consumer<Response> done) {
         long nowNanos = System.nanoTime();
-        onLoop(() -> attempt(request, 1, nowNanos, nowNanos + patience.toNanos(), done));
+        onLoop(() -> attempt(request, 1, nowNanos, nowNanos + patience.toNanos(), isFinal, done));
     }
 
     /** Gives the first attempts of all that {@code sends} sends to the same node. Call it on the loop. */
@@ -84,18 +89,25 @@ public final class LoadClient implements AutoCloseable {
 
     /** {@link #sendRetrying} for callers that wait. */
     public CompletableFuture<Response> call(Request request, Duration patience) {
+        return call(request, patience, Predicate.not(Response::retryable));
+    }
+
+    /** The same, until an answer is one that the caller takes for final. */
+    public CompletableFuture<Response> call(Request request, Duration patience, Predicate<Response> isFinal) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        sendRetrying(request, patience, answer::complete);
+        sendUntil(request, patience, isFinal, answer::complete);
         return answer;
     }
 
-    private void attempt(Request request, int number, long startNanos, long giveUpNanos, Consumer<Response> done) {
+    private void attempt(Request request, int number, long startNanos, long giveUpNanos, Predicate<Response> isFinal,
+            Consumer<Response> done) {
         pick().submit(new Attempt(request, number, startNanos, response -> {
-            if (!response.retryable() || closed || System.nanoTime() - giveUpNanos > 0) {
+            if (isFinal.test(response) || closed || System.nanoTime() - giveUpNanos > 0) {
                 done.accept(response);
             } else {
                 long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * number);
-                loop.schedule(() -> attempt(request, number + 1, System.nanoTime(), giveUpNanos, done), backoffMillis,
+                loop.schedule(() -> attempt(request, number + 1, System.nanoTime(), giveUpNanos, isFinal, done),
+                        backoffMillis,
                         MILLISECONDS);
             }
         }));

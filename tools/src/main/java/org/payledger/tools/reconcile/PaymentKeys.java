@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -19,20 +20,22 @@ import org.payledger.tools.load.Request;
 import org.payledger.tools.load.Response;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
 
 /** Finds payments by their keys. A report may need this for every row, so the requests are pipelined. */
 final class PaymentKeys implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
-
+    private static final Set<Integer> KEYS_OWN_REFUSALS = Set.of(402, 404, 422);
     private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     /** Look-ups that go to one loop in a row, so that they share its writes. */
     private static final int RUN = 256;
 
     private final EventLoopGroup loops = LoadClient.newLoops(LOOPS);
     private final List<LoadClient> clients;
+    private final Duration timeout;
     private long asked;
 
-    PaymentKeys(LoadSettings settings) {
+    PaymentKeys(LoadSettings settings, Duration timeout) {
+        this.timeout = timeout;
         clients = Stream.generate(() -> new LoadClient(loops.next(), settings.withConnections(16, 128))).limit(LOOPS)
                 .toList();
     }
@@ -41,46 +44,53 @@ final class PaymentKeys implements AutoCloseable {
     CompletableFuture<Optional<String>> find(String key) {
         if (!Syntax.isKey(key)) return CompletableFuture.completedFuture(Optional.empty());
         return clients.get((int) (asked++ / RUN % LOOPS))
-                .call(Request.get("/v1/payments?key=" + URLEncoder.encode(key, UTF_8).replace("+", "%20")), PATIENCE)
+                .call(Request.get("/v1/payments?key=" + URLEncoder.encode(key, UTF_8).replace("+", "%20")), timeout,
+                        PaymentKeys::isFinal)
                 .thenApply(PaymentKeys::id);
     }
 
-    private static Optional<String> id(Response response) {
-        return switch (response.status()) {
-            case 200 -> Optional.of(idIn(response.body()));
-            case 402, 404, 422 -> {
-                if (!isLedgersRefusal(response.body())) throw failure(response);
-                yield Optional.empty();
-            }
-            default -> throw failure(response);
-        };
+    /** A gateway's answer says nothing of the key, whatever its status. */
+    private static boolean isFinal(Response response) {
+        return response.status() == 200 ? idIn(response.body()).isPresent() : refusalIn(response).isPresent();
     }
 
-    /** A proxy's 404, or the ledger's for a path that it does not have, says nothing of the key. */
-    private static boolean isLedgersRefusal(byte[] body) {
+    private static Optional<String> id(Response response) {
+        if (response.status() == 200) {
+            Optional<String> id = idIn(response.body());
+            if (id.isPresent()) return id;
+        }
+        String text = "looking up a key got " + response;
+        String code = refusalIn(response).orElseThrow(() -> new CommandFailure(text, CommandFailure.UNKNOWN));
+        // The code not_found is for a path that the ledger does not have.
+        if (!KEYS_OWN_REFUSALS.contains(response.status()) || code.equals("not_found")) throw new CommandFailure(text);
+        return Optional.empty();
+    }
+
+    /** The code of a refusal that is the ledger's, and final. */
+    private static Optional<String> refusalIn(Response response) {
         try {
-            return !Json.MAPPER.readTree(body).path("code").stringValue("not_found").equals("not_found");
+            JsonNode problem = Json.MAPPER.readTree(response.body());
+            return problem.path("retryable").booleanValue(true)
+                    ? Optional.empty()
+                    : problem.path("code").stringValueOpt();
         } catch (JacksonException _) {
-            return false;
+            return Optional.empty();
         }
     }
 
-    private static CommandFailure failure(Response response) {
-        return new CommandFailure("looking up a key got " + response,
-                response.retryable() ? CommandFailure.UNKNOWN : 1);
-    }
-
     /** Reads no further than the id, which comes first. */
-    private static String idIn(byte[] payment) {
+    private static Optional<String> idIn(byte[] payment) {
         try (JsonParser json = Json.MAPPER.createParser(payment)) {
             json.nextToken();
             for (String name = json.nextName(); name != null; name = json.nextName()) {
                 json.nextToken();
-                if (name.equals("id")) return json.getString();
+                if (name.equals("id")) return Optional.of(json.getString()).filter(id -> id.startsWith("pay_"));
                 json.skipChildren();
             }
+            return Optional.empty();
+        } catch (JacksonException _) {
+            return Optional.empty();
         }
-        throw new CommandFailure("a payment came without its id");
     }
 
     @Override

@@ -84,7 +84,8 @@ public final class ReconcileCommand implements Callable<Integer> {
         }
         Summary summary;
         try (var keys = new PaymentKeys(
-                LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)));
+                LoadSettings.of(cluster.urls(), cluster.apiKey()).trusting(cluster.ca().orElse(null)),
+                cluster.timeout());
                 var progress = new Progress(output.err(), "rows, transactions and payments")) {
             var run = new Reconciliation(cluster.client(),
                     new Reconciliation.Scope(from, to, Duration.ofSeconds(latenessSeconds), currencies), this::add,

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -22,7 +23,9 @@ import org.payledger.client.model.Page;
 import org.payledger.client.model.Payment;
 import org.payledger.client.model.Snapshot;
 import org.payledger.client.model.Transaction;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.tools.cli.Progress;
+import org.payledger.tools.reconcile.Attribution.Booked;
 import org.payledger.tools.reconcile.Clue.Row;
 
 /** One run: reads the report and the feed for the period, and then judges each payment that either mentions. */
@@ -82,34 +85,41 @@ final class Reconciliation {
     }
 
     void run(List<Path> files, PaymentKeys keys) throws IOException {
-        try (var spill = new Spill(MAX_LOADED_CLUES)) {
+        try (var spill = new Spill<>(Codec.of(Clue.class), Clue::family, MAX_LOADED_CLUES);
+                var attribution = new Attribution(MAX_LOADED_CLUES, new Workers(LOOK_UPS), this::timeline, spill::add,
+                        row -> found
+                                .accept(Difference.unknown(row.payment().isEmpty() ? row.of("(none named)") : row)))) {
             var sides = new Workers(2);
-            sides.run(() -> readFeed(spill));
+            sides.run(() -> readFeed(clue -> {
+                spill.add(clue);
+                if (clue instanceof Clue.Learned fact) attribution.add(fact);
+            }));
             for (int number = 0; number < files.size(); number++) {
                 try (var report = new Report(files.get(number), number)) {
-                    readReport(report, keys, spill);
+                    readReport(report, keys, attribution);
                     report.skipped().forEach((category, count) -> skipped.merge(category, count, Long::sum));
                 }
             }
             sides.awaitAll();
-            spill.forEachFamily(this::judgeFamily);
+            attribution.finish();
+            spill.forEachGroup(this::judgeFamily);
             lookUps.awaitAll();
         }
     }
 
-    private void readReport(Report report, PaymentKeys keys, Spill spill) {
+    private void readReport(Report report, PaymentKeys keys, Attribution attribution) {
         var byKey = new Workers(KEY_LOOK_UPS);
         for (Report.Line line = report.next(); line != null; line = report.next()) {
             Row row = line.row();
             String key = line.key();
             if (!row.payment().isEmpty()) {
-                spill.add(row);
+                attribution.add(new Booked(row, true));
             } else if (key.isEmpty()) {
-                found.accept(Difference.unknown(row.of("(none named)")));
+                attribution.add(new Booked(row, false));
             } else {
                 byKey.start(
-                        () -> keys.find(key).thenAccept(payment -> payment.ifPresentOrElse(id -> spill.add(row.of(id)),
-                                () -> found.accept(Difference.unknown(row.of("key " + key))))));
+                        () -> keys.find(key).thenAccept(
+                                id -> attribution.add(new Booked(row.of(id.orElse("key " + key)), id.isPresent()))));
             }
             rows++;
             progress.add(1);
@@ -117,7 +127,7 @@ final class Reconciliation {
         byKey.awaitAll();
     }
 
-    private void readFeed(Spill spill) {
+    private void readFeed(Consumer<Clue> clues) {
         var readers = new Workers(FEED_READERS);
         int slices = Math.ceilDiv(SLICES, partitions);
         for (int next = 0; next < partitions; next++) {
@@ -130,7 +140,7 @@ final class Reconciliation {
             for (Instant at = start; at.isBefore(end); at = at.plus(slice)) {
                 Instant since = at;
                 Instant until = at.plus(slice).isBefore(end) ? at.plus(slice) : end;
-                readers.run(() -> readSlice(partition, since, until, spill));
+                readers.run(() -> readSlice(partition, since, until, clues));
             }
         }
         readers.awaitAll();
@@ -142,12 +152,12 @@ final class Reconciliation {
                 : ledger.feedAfter(partition, since.minus(1, ChronoUnit.MICROS));
     }
 
-    private void readSlice(int partition, Instant since, Instant until, Spill spill) {
+    private void readSlice(int partition, Instant since, Instant until, Consumer<Clue> clues) {
         for (Page<Transaction> page = page(partition, since); !page.data().isEmpty(); page = ledger.feed(partition,
                 page.nextCursor())) {
             for (Transaction transaction : page.data()) {
                 if (!transaction.time().isBefore(until)) return;
-                Clue.of(transaction).ifPresent(spill::add);
+                Clue.of(transaction).ifPresent(clues);
                 progress.add(1);
             }
         }
@@ -190,7 +200,7 @@ final class Reconciliation {
         blocking.execute(() -> {
             List<Clue> whole = clues.stream().filter(Row.class::isInstance)
                     .collect(Collectors.toCollection(ArrayList::new));
-            timeline(clues.getFirst().payment()).forEach(transaction -> Clue.of(transaction).ifPresent(whole::add));
+            whole.addAll(timeline(clues.getFirst().payment()));
             if (!isOutOfScope(whole)) judge.judge(whole).forEach(found);
         });
     }
@@ -200,9 +210,9 @@ final class Reconciliation {
                 .anyMatch(clue -> clue instanceof Clue.Made made && !currencies.contains(made.currency()));
     }
 
-    private List<Transaction> timeline(String payment) {
+    private List<Clue> timeline(String payment) {
         try {
-            return ledger.timeline(payment);
+            return ledger.timeline(payment).stream().map(Clue::of).flatMap(Optional::stream).toList();
         } catch (LedgerException e) {
             if (e.problem().status() == 404) return List.of();
             throw e;

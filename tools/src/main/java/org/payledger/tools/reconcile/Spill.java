@@ -18,18 +18,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Hashes;
 
 /**
- * Groups any number of clues by {@linkplain Clue#family family} in bounded memory. They are hashed into temporary files, and a file with too
+ * Groups any number of items by a key in bounded memory. They are hashed into temporary files, and a file with too
  * many to load is hashed again. Any thread may add.
  */
-final class Spill implements AutoCloseable {
+final class Spill<T> implements AutoCloseable {
     private static final int FILES = 256;
     private static final int READERS = 3;
     private static final int MAX_DEPTH = 3;
-    private static final Codec<Clue> CODEC = Codec.of(Clue.class);
 
     private static final class Bucket {
         final FileChannel file = FileChannel.open(Files.createTempFile("payledger-reconcile", ""), READ, WRITE,
@@ -39,32 +39,36 @@ final class Spill implements AutoCloseable {
 
         Bucket() throws IOException {}
 
-        synchronized void add(byte[] clue) throws IOException {
-            out.writeInt(clue.length);
-            out.write(clue);
+        synchronized void add(byte[] item) throws IOException {
+            out.writeInt(item.length);
+            out.write(item);
             count++;
         }
 
-        synchronized void drain(Consumer<Clue> consumer) throws IOException {
+        synchronized void drain(Consumer<byte[]> consumer) throws IOException {
             out.flush();
             try (var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))))) {
                 for (long i = 0; i < count; i++) {
-                    consumer.accept(CODEC.decode(in.readNBytes(in.readInt())));
+                    consumer.accept(in.readNBytes(in.readInt()));
                 }
             }
         }
     }
 
     private final List<Bucket> buckets = new ArrayList<>();
+    private final Codec<T> codec;
+    private final Function<T, String> key;
     private final int maxLoaded;
     private final int depth;
 
-    /** {@code maxLoaded} is the most clues that each of a few threads holds in memory at once. */
-    Spill(int maxLoaded) throws IOException {
-        this(maxLoaded, 0);
+    /** {@code maxLoaded} is the most items that each of a few threads holds in memory at once. */
+    Spill(Codec<T> codec, Function<T, String> key, int maxLoaded) throws IOException {
+        this(codec, key, maxLoaded, 0);
     }
 
-    private Spill(int maxLoaded, int depth) throws IOException {
+    private Spill(Codec<T> codec, Function<T, String> key, int maxLoaded, int depth) throws IOException {
+        this.codec = codec;
+        this.key = key;
         this.maxLoaded = maxLoaded;
         this.depth = depth;
         for (int i = 0; i < FILES; i++) {
@@ -72,33 +76,36 @@ final class Spill implements AutoCloseable {
         }
     }
 
-    void add(Clue clue) {
+    void add(T item) {
         try {
-            buckets.get(Math.floorMod(Hashes.mix(clue.family().hashCode() + ((long) depth << 32)), FILES))
-                    .add(CODEC.encode(clue));
+            buckets.get(Math.floorMod(Hashes.mix(key.apply(item).hashCode() + ((long) depth << 32)), FILES))
+                    .add(codec.encode(item));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Passes on all the clues of each family, from several threads. Call it once, after the last {@link #add}. */
-    void forEachFamily(Consumer<List<Clue>> consumer) {
+    /** Passes on all the items of each key, from several threads. Call it once, after the last {@link #add}. */
+    void forEachGroup(Consumer<List<T>> consumer) {
         var readers = new Workers(depth == 0 ? READERS : 1);
         buckets.forEach(bucket -> readers.run(() -> group(bucket, consumer)));
         readers.awaitAll();
     }
 
-    private void group(Bucket bucket, Consumer<List<Clue>> consumer) {
+    private void group(Bucket bucket, Consumer<List<T>> consumer) {
         try {
             if (bucket.count > maxLoaded && depth < MAX_DEPTH) {
-                try (var finer = new Spill(maxLoaded, depth + 1)) {
-                    bucket.drain(finer::add);
-                    finer.forEachFamily(consumer);
+                try (var finer = new Spill<>(codec, key, maxLoaded, depth + 1)) {
+                    bucket.drain(bytes -> finer.add(codec.decode(bytes)));
+                    finer.forEachGroup(consumer);
                 }
             } else {
-                Map<String, List<Clue>> families = new HashMap<>();
-                bucket.drain(clue -> families.computeIfAbsent(clue.family(), _ -> new ArrayList<>(3)).add(clue));
-                families.values().forEach(consumer);
+                Map<String, List<T>> groups = new HashMap<>();
+                bucket.drain(bytes -> {
+                    T item = codec.decode(bytes);
+                    groups.computeIfAbsent(key.apply(item), _ -> new ArrayList<>(3)).add(item);
+                });
+                groups.values().forEach(consumer);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -206,6 +206,30 @@ class ReconcileTest {
     }
 
     @Test
+    void theRowsOfABouncedDebitMayBearTheLabelOfItsIntentsNextPayment() throws IOException, InterruptedException {
+        String debit = "'id':'py_#','amount':10000,'payment_intent':'pi','balance_transaction':'txn'";
+        stripe("charge.pending", debit);
+        String next = pay("NOK");
+        succeed(next);
+        String[] rows = {"charge,py_#,100.00,nok," + next, "charge,ch,100.00,nok," + next};
+        assertThat(since(start, rows)).as("a charge that holds money stays with its label").startsWith("4;");
+        Instant booked = now();
+        stripe("charge.failed", debit);
+        assertThat(until(booked, rows)).isEqualTo("0");
+        assertThat(since(start, rows[0], rows[1], "charge_failure,py_#,-100.00,nok," + next)).isEqualTo("0");
+    }
+
+    @Test
+    void aRowWithNoLabelIsPlacedByItsSource() throws IOException, InterruptedException {
+        stripe("charge.succeeded",
+                "'id':'ch_#','amount':10000,'captured':true,'amount_captured':10000,'status':'succeeded'");
+        assertThat(since(start, "charge,ch_#,100.00,nok,")).isEqualTo("0");
+        assertThat(since(start, "charge,ch_#,100.00,nok,pay_mistyped")).startsWith("4; missing_in_ledger charge");
+        assertThat(since(start, "charge,ch_#,90.00,nok,")).isEqualTo("4; differs charge");
+        assertThat(since(start, "charge,other,100.00,nok,")).startsWith("4; missing_in_ledger charge");
+    }
+
+    @Test
     void aDisputeMayComeBackInPart() throws IOException, InterruptedException {
         stripe("charge.dispute.closed", "'id':'du','charge':'ch_#','amount':10000,'status':'lost',"
                 + "'balance_transactions':[{'amount':-10000},{'amount':4000}]");

@@ -1,0 +1,107 @@
+package org.payledger.tools.reconcile;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.payledger.ledger.codec.Codec;
+import org.payledger.ledger.codec.Tag;
+import org.payledger.ledger.model.Ids;
+import org.payledger.tools.reconcile.Clue.Learned;
+import org.payledger.tools.reconcile.Clue.Row;
+
+/**
+ * Finds each row's payment. Stripe's report gives a row the present label of its intent, while the ledger follows the label
+ * of its charge. So a row goes to the payment that has its source, if it has no label, or if that charge has failed,
+ * after which the intent may have gone to another. Any other row stays with its label. Any thread may add.
+ */
+final class Attribution implements AutoCloseable {
+    /** What is known of one of the processor's ids. */
+    public sealed interface Mention {
+        String source();
+    }
+
+    /** The ledger has the id under a payment, as that charge or as a part of it. */
+    @Tag(1)
+    public record Followed(String source, String payment, String charge) implements Mention {}
+
+    /** @param isId false if the row has no label, or words in its place that name a key with no payment */
+    @Tag(2)
+    public record Booked(Row row, boolean isId) implements Mention {
+        @Override
+        public String source() {
+            return row.source();
+        }
+    }
+
+    private final Spill<Mention> mentions;
+    private final Workers lookUps;
+    private final Function<String, List<Clue>> timelines;
+    private final Consumer<Row> placed;
+    private final Consumer<Row> unplaced;
+
+    /** @param timelines gives the clues of a payment, and blocks */
+    Attribution(int maxLoaded, Workers lookUps, Function<String, List<Clue>> timelines, Consumer<Row> placed,
+            Consumer<Row> unplaced) throws IOException {
+        mentions = new Spill<>(Codec.of(Mention.class), Mention::source, maxLoaded);
+        this.lookUps = lookUps;
+        this.timelines = timelines;
+        this.placed = placed;
+        this.unplaced = unplaced;
+    }
+
+    /** The ids in a fact with no charge are the sender's own, which other payments may have too. */
+    void add(Learned fact) {
+        if (fact.charge().isEmpty() || !fact.trusted()) return;
+        mentions.add(new Followed(fact.charge(), fact.payment(), fact.charge()));
+        if (!fact.subject().isEmpty()) mentions.add(new Followed(fact.subject(), fact.payment(), fact.charge()));
+    }
+
+    void add(Booked booked) {
+        if (booked.source().isEmpty()) byLabel(booked);
+        else
+            mentions.add(booked);
+    }
+
+    /** Passes on every row that has not been. Call it once, after the last addition. */
+    void finish() {
+        mentions.forEachGroup(this::place);
+        lookUps.awaitAll();
+    }
+
+    private void place(List<Mention> group) {
+        List<Followed> owners = group.stream().filter(Followed.class::isInstance).map(Followed.class::cast).distinct()
+                .toList();
+        for (Mention mention : group) {
+            if (!(mention instanceof Booked booked)) continue;
+            if (owners.size() == 1) place(booked, owners.getFirst());
+            else
+                byLabel(booked);
+        }
+    }
+
+    private void place(Booked booked, Followed owner) {
+        Row row = booked.row;
+        if (row.payment().isEmpty()) {
+            placed.accept(row.of(owner.payment));
+        } else if (row.family().equals(Ids.partThatSurvivesALoss(owner.payment))) {
+            placed.accept(row);
+        } else {
+            lookUps.run(() -> byLabel(hasFailed(owner) ? new Booked(row.of(owner.payment), true) : booked));
+        }
+    }
+
+    private boolean hasFailed(Followed owner) {
+        return timelines.apply(owner.payment).stream().anyMatch(clue -> clue instanceof Learned fact
+                && fact.news() == Clue.News.PAYMENT_FAILED && fact.charge().equals(owner.charge));
+    }
+
+    private void byLabel(Booked booked) {
+        (booked.isId ? placed : unplaced).accept(booked.row);
+    }
+
+    @Override
+    public void close() throws IOException {
+        mentions.close();
+    }
+}
