@@ -11,10 +11,16 @@ other shards served, and nothing was lost. Founders wait for as long as any node
 starts, before it does (`FoundersFate`). Once the operator has drained all of them, a node that is to hold the shard records in the same register that they are dismissed. Only one of the two can
 succeed, and after a dismissal other founders are named. A node of 0.4.0 records nothing, and a forced quorum on shard 0 may lose the record, so nobody is dismissed at version 4 or after such a quorum.
 
-**What stays.** Founders that have started may be a working group behind a partition, which looks just like a lost one. Naming others anyway was thought through, and not built. The old leader
-lists its voters in the map when it returns, as a forced last copy must. If it had been forced itself, it would then have the new group's files set aside, with every payment in them.
-Telling the two apart needs a generation in the shard's identity, which is a new format for the map and the replicas. That would trade a wait for a risk of loss, in a case that is the
-loss of every replica of a running shard.
+**What stays.** Founders that have started may be a working group behind a partition, which looks just like a lost one. Dismissing them all the same was built in two steps, and run in the simulation of whole nodes
+with founders that were killed or cut off, and that came back once the new group had its slots or was getting them.
+
+| What was built | Result |
+|---|---|
+| A start no longer bars a dismissal, and a dismissed leader changes nothing in the map | The growth and the drains end. But in 9 of 20 runs the shard still had two leaders 40 s later, and in 2 more the groups held different rows at one index |
+| A dismissed node also deletes its replica once shard 0 tells it | One leader is left in 18 of 18 runs. But until it has been told, the old group answers for the shard. In 6 of 6 runs with a cut, 11 to 89 of 300 look-ups at its nodes said that an acknowledged transfer did not exist |
+
+That trades a wait for a wrong answer, so it was taken out. What would be left to do is to let no replica answer unless its node's map lists it. But a forced last copy and a map that has been set back both rely on replicas that the map
+does not list, so that needs a generation in the shard's identity, which is a new format for the map and the replicas. It was not built, for a case that is the loss of every replica of a running shard.
 
 **Test.** `ReshapingTest.aNewShardThatLostAllItsFoundersStartsOnOtherNodes`, in which the dismissed founders also return, and `foundersThatHaveStartedAreWaitedForThoughTheMapDoesNotShowIt`.
 `aNewShardThatHadStartedAndLostAllItsFoundersStartsOnOtherNodes` is expected to fail.
