@@ -175,7 +175,10 @@ public sealed interface Query {
     @Tag(19)
     record Leaving() implements Query {}
 
-    /** This shard's parts whose homes are elsewhere, and the parts that its own accounts have on another shard. */
+    /**
+     * This shard's parts whose homes are elsewhere, and the parts that its own accounts have on another shard. If that is
+     * this shard, it names one part of each account that has an opening balance.
+     */
     @Tag(50)
     record Ties(int other, byte[] cursor) implements Query {}
 

@@ -17,6 +17,8 @@ import org.payledger.consensus.ConsensusOptions;
 import org.payledger.consensus.ReplicaStatus;
 import org.payledger.ledger.gateway.FailedCharges;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.ShardPort;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.net.Network;
 import org.payledger.runtime.Loop;
 import org.payledger.runtime.Loops;
@@ -115,8 +117,7 @@ public final class Node {
         rollCall = new RollCall(cluster, this::firstShard);
         tails = new LogTails(cluster, background, rollCall);
         var own = new BackgroundGateway(
-                new Gateway(routing.localPortOn(loop, loops, hosts::get), maps.current().rules(),
-                        maps.current()::slots),
+                gateway(routing.localPortOn(loop, loops, hosts::get), maps.current()::slots),
                 loop);
         recovery = new MapRecovery(cluster, new MapRegister(own, loop, maps), this::leadsFirstShard,
                 () -> loop.offload(Loop.Workers.BACKGROUND, () -> Rescue.read(environment.directory().rescue()))
@@ -126,7 +127,7 @@ public final class Node {
                 new SlotSpreader(cluster, background, this::leadsFirstShard, rollCall, tails)::run);
         // The target of a shard's first move needs its janitor, and must be asked when a forced quorum is mended.
         maintenance = new Maintenance(loop, hosts,
-                new Gateway(routing.portOn(loop), maps.current().rules(), () -> maps.current().slotsAmongFounded()),
+                gateway(routing.portOn(loop), () -> maps.current().slotsAmongFounded()),
                 clock, maps, environment.charges());
     }
 
@@ -168,8 +169,11 @@ public final class Node {
 
     /** A new gateway, which only that loop may use. */
     public Gateway gatewayOn(Loop owner) {
-        return new Gateway(routing.portOn(owner), maps.current().rules(), () -> maps.current().slots(),
-                this::switchedOn);
+        return gateway(routing.portOn(owner), () -> maps.current().slots());
+    }
+
+    private Gateway gateway(ShardPort port, Supplier<SlotMap> slots) {
+        return new Gateway(port, maps.current().rules(), slots, this::switchedOn);
     }
 
     public BackgroundGateway background() {
