@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
@@ -92,20 +93,23 @@ final class StrayResults {
     }
 
     private CompletableFuture<Reply> adopt(Parcel.OfClaim own, boolean evenUnclaimed) {
-        int slot = own.key().slot();
-        return calls.atOwner(slot, owner -> calls.read(owner, new Query.ClaimOf(own.key().prefix())))
-                .thenCompose(reply -> {
-                    if (!(reply instanceof Reply.KeyClaim found))
-                        return evenUnclaimed ? replace(own, 0) : completedFuture(reply);
-                    Claim claim = found.claim();
-                    if (claim.time() == own.claim().time() || !found.key().equals(own.key())) {
-                        return completedFuture(Reply.OK);
-                    }
-                    return calls.read(claim.shard(), new Query.FindKey(own.key(), claim.time())).thenCompose(
-                            result -> result instanceof Reply.Absent
-                                    ? replace(own, claim.time())
-                                    : completedFuture(result));
-                });
+        return calls.atOwner(own.key().slot(), owner -> claimOn(owner, own.key())).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Claimed claim))
+                return evenUnclaimed ? replace(own, 0) : completedFuture(reply);
+            if (claim.time() == own.claim().time()) return completedFuture(Reply.OK);
+            return calls.read(claim.shard(), new Query.FindKey(own.key(), claim.time())).thenCompose(
+                    result -> result instanceof Reply.Absent ? replace(own, claim.time()) : completedFuture(result));
+        });
+    }
+
+    /** The first query shows that the shard answers for the slot, but misses a claim that was rebuilt under an unknown one. */
+    private CompletableFuture<Reply> claimOn(int owner, KeyHash key) {
+        return calls.read(owner, new Query.ClaimOf(key.prefix())).thenCompose(reply -> switch (reply) {
+            case Reply.KeyClaim(KeyHash found, Claim claim) when found.equals(key) ->
+                completedFuture(new Reply.Claimed(claim.shard(), claim.time(), false));
+            case Reply.KeyClaim _,Reply.Absent _ -> calls.read(owner, new Query.FindKey(key, 0, new Query.Anyway()));
+            default -> completedFuture(reply);
+        });
     }
 
     /** Former owners keep the replaced claim, and in a move the later of two wins. So the result needs a later one. */

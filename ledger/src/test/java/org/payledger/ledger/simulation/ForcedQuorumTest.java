@@ -50,8 +50,9 @@ final class ForcedQuorumTest {
 
     @Test
     void aDeposedLeadersLastEntryHidesNoMoveOfTheReleaseBefore() {
-        // In the last, a shard outside a circle of owners sends the slots into it again.
-        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(351)),
+        // In the first chosen seed, a shard outside a circle of owners sends the slots into it again. In the others, a key's new
+        // owner has its claim under an unknown slot.
+        play(LongStream.concat(seeds(SEEDS / 2), LongStream.of(351, 12_100_151, 12_101_551, 12_103_839)),
                 seed -> new LossStory(seed, false).withOldMoves().withDeposedLeaders());
     }
 
