@@ -6,8 +6,11 @@
 
 **Cause.** It needed the word of a staying node that had kept its map. A node on a new disk gets that back only by reading shard 0, which was waiting for it.
 
-**Fix.** Once every staying node answers, the survivor takes in their maps and goes on, since nobody is left who could know more (`Vouchers`). `status` now says to start the lost nodes on empty disks.
+**Fix.** Once every node answers that could have founded the shard, the survivor takes in their maps and goes on, since nobody is left who could know more (`Vouchers`). `status` now says to start the lost nodes on empty disks.
 
-**Test.** `ForcedMapTest.unlessNoOtherNodeIsLeft`.
+At first only the staying nodes had to answer. A developer, a model, read that nodes which the order's map has as about to start may since have started, and hold the shard. In the simulation it was then founded a second time beside
+their sound disks. So they must answer too.
+
+**Test.** `ForcedMapTest.unlessNoOtherNodeIsLeft` and `nodesThatWereBeingAddedMayBeLeft`.
 
 **Cost.** If the new shard did start, and every disk that knew of it is lost, its payments are lost with no notice.

@@ -208,11 +208,15 @@ public record ClusterMap(int format, String cluster, long version, int replicas,
         Member member = member(node);
         if (member.state() == State.DEAD) return Planner.plan(with(member.with(State.ACTIVE)));
         if (member.state() != State.JOINING) return this;
-        if (member.replaces() == null || member(member.replaces()).state() == State.REMOVED) {
-            return Planner.plan(with(member.with(State.ACTIVE)));
-        }
-        Member old = member(member.replaces());
-        return Planner.plan(with(member.with(State.ACTIVE).inCell(old.cell())).with(old.with(State.DRAINING)));
+        return Planner.plan(relieving(member.with(State.ACTIVE), member.replaces()));
+    }
+
+    /** A node that never started passes on the place that it was to take. */
+    private ClusterMap relieving(Member heir, @Nullable Integer node) {
+        if (node == null || member(node).state() == State.REMOVED) return with(heir);
+        Member old = member(node);
+        return with(old.with(State.DRAINING)).relieving(heir.inCell(old.cell()),
+                old.state() == State.JOINING ? old.replaces() : null);
     }
 
     /**

@@ -60,7 +60,7 @@ record Heirs(ClusterContext node) implements Tails {
         SlotMap next = map.slotsAfterMove();
         SlotMap grown = SlotMove.afterAll(next, map.placements().size());
         List<Integer> unsure = Vouchers.unsure(map, node.self());
-        var vouchers = new Vouchers(map, reports);
+        var vouchers = new Vouchers(map, node.self(), reports);
         List<Integer> later = IntStream.range(shard + 1, map.placements().size())
                 .filter(other -> map.isFounded(other) || (unsure.contains(other) && !vouchers.speakFor(other))).boxed()
                 .toList();

@@ -46,7 +46,7 @@ public final class MapRecovery {
         return shards.isEmpty()
                 ? List.of()
                 : List.of("After its forced quorum, shard 0 waits to hear from the leaders of the shards " + shards
-                        + ". Start their nodes, or force their quorums too. If one of them never started, start the lost nodes on empty disks.");
+                        + ". Start their nodes, or force their quorums too. If one of them never started, start every node, the lost ones on empty disks.");
     }
 
     /** Asks the nodes once, if the map is being recovered. */
@@ -72,7 +72,7 @@ public final class MapRecovery {
                     .filter(report -> report.replicas().stream().anyMatch(NodeReport.Replica::leads)).toList();
             Set<Integer> led = leaders.stream().flatMap(report -> report.replicas().stream())
                     .filter(NodeReport.Replica::leads).map(NodeReport.Replica::shard).collect(Collectors.toSet());
-            var vouchers = new Vouchers(map, reports);
+            var vouchers = new Vouchers(map, node.self(), reports);
             awaited = Stream.concat(others.stream().filter(shard -> !led.contains(shard)),
                     unheard.stream().filter(shard -> !vouchers.speakFor(shard))).toList();
             if (!awaited.isEmpty()) return DONE;

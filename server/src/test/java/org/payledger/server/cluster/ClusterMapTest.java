@@ -50,4 +50,12 @@ class ClusterMapTest {
         assertThat(maps.current().member(3).peer().host()).isEqualTo("host-3");
         assertThat(maps.unsupported().getNow("")).contains("given to another");
     }
+
+    @Test
+    void aNodeThatStandsInForAReplacementThatNeverStartedRelievesTheOriginal() {
+        ClusterMap map = Clusters.founded(3, 0, 1, 3).adding("http://spare:7400", Address.parse("spare:7401"), "", 2);
+        map = Clusters.settled(Clusters.joined(map, "", 3));
+        assertThat(map.present()).map(Member::id).containsExactly(0, 1, 4);
+        assertThat(map.holdersOf(0)).containsExactlyInAnyOrder(0, 1, 4);
+    }
 }

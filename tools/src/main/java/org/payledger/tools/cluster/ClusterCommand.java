@@ -176,7 +176,8 @@ public final class ClusterCommand {
         for (int poll = 0; poll < POLLS_PER_LINE && isCatchingUp(statusOf(client)); poll++)
             Thread.sleep(POLL_MILLIS);
         var directory = new ClusterDirectory(cluster.directory());
-        if (directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))
+        // Two clusters can have one API key, so the directory must also have taken this cluster's map.
+        if (!warned && directory.holdsCluster() && directory.access().apiKey().equals(cluster.apiKey()))
             directory.publishUrls(map);
     }
 

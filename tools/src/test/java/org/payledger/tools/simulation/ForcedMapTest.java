@@ -302,9 +302,38 @@ final class ForcedMapTest {
             assertThat(script.node(2).report().problems()).anyMatch(problem -> problem.contains("on empty disks"));
 
             IntStream.of(0, 1).forEach(cluster::erase);
-            script.start(0, 1);
+            script.start(0, 1, 3);
             cluster.demand("the growth", () -> cluster.map().slots().shards() == 2);
             assertThat(script.callers.await(new ReadAccount(CUSTOMERS.getFirst(), null)).status()).isEqualTo(200);
+        }
+    }
+
+    /** The order's map has them as about to start, but they have since started, and one holds the new shard's last copy. */
+    @Test
+    void nodesThatWereBeingAddedMayBeLeft() {
+        try (var script = new Script(1)) {
+            Cluster cluster = script.cluster;
+            openAccounts(script);
+            script.kill(2);
+            for (int id : List.of(3, 4, 5))
+                script.change(0, map -> cluster.adding(map, id, id == 3 ? 2 : null));
+            ClusterMap ordered = script.change(0, map -> map.withShards(2));
+            List.of(3, 4, 5).forEach(id -> cluster.setUp(ordered.member(id), ordered));
+            script.awaitWell();
+            assertThat(cluster.map().holdersOf(1)).containsExactlyInAnyOrder(0, 1, 3);
+            script.recorded = ordered;
+            Map<Transfer, Reply> paid = payOnShardOne(script);
+
+            script.kill(0, 1, 3, 4, 5);
+            IntStream.of(0, 1).forEach(cluster::erase);
+            script.start(0, 1, 2);
+            script.forceWithMap(2, 0);
+            script.runFor(10);
+            assertNoAnswers(script, paid);
+
+            script.start(3, 4, 5);
+            script.force(3, 1);
+            assertKept(script, paid);
         }
     }
 
