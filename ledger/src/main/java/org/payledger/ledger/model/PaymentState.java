@@ -1,6 +1,8 @@
 package org.payledger.ledger.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 
 /**
  * The running totals of a payment's facts. Its size does not depend on how many refunds and disputes there are.
@@ -11,12 +13,13 @@ import java.util.List;
  * @param attempts in order of arrival, which a refund or dispute names its charge by
  * @param parts how many refunds and disputes are stored
  * @param requests how many refunds callers have asked for
+ * @param failedRefunds how many refunds have been reported as failed under cluster version 5, or null if none has
  */
 public record PaymentState(boolean confirmed, boolean failed, Deductions deductions, List<Attempt> attempts, int parts,
-        int requests, int disputes) {
-    public static final PaymentState NONE = new PaymentState(false, false, Deductions.NONE, List.of(), 0, 0, 0);
-    public static final PaymentState FAILED = new PaymentState(false, true, Deductions.NONE, List.of(), 0, 0, 0);
-    public static final PaymentState CONFIRMED = new PaymentState(true, false, Deductions.NONE, List.of(), 0, 0, 0);
+        int requests, int disputes, @Since(5) @Nullable Integer failedRefunds) {
+    public static final PaymentState NONE = new PaymentState(false, false, Deductions.NONE, List.of(), 0, 0, 0, null);
+    public static final PaymentState FAILED = new PaymentState(false, true, Deductions.NONE, List.of(), 0, 0, 0, null);
+    public static final PaymentState CONFIRMED = new PaymentState(true, false, Deductions.NONE, List.of(), 0, 0, 0, null);
 
     /**
      * A charge that names the payment, and what has been reported of it.

@@ -75,6 +75,7 @@ final class Anomalies {
         for (Matter matter : before) {
             if (after.contains(matter)) continue;
             withdraw(flagOf(payment, matter));
+            if (!matter.bare().equals(matter)) withdraw(flagOf(payment, matter.bare()));
             if (matter.kind() == Anomaly.Kind.EXCESS) withdraw(flagOf(payment, Matter.OLD_EXCESS));
         }
         for (Matter matter : after) {

@@ -87,8 +87,12 @@ final class Binding {
         return totals.deductions().total().subtract(Exact.valueOf(amount - totals.uncaptured()));
     }
 
-    /** Each text holds what an operator would judge by, so that a matter which has changed is a new one. */
-    List<Matter> matters() {
+    /**
+     * Each text holds what an operator would judge by, so that a matter which has changed is a new one.
+     *
+     * @param version5 whether the entry follows {@link RuleVersion#V0_5}
+     */
+    List<Matter> matters(boolean version5) {
         List<Matter> matters = new ArrayList<>();
         PaymentTotals totals = totals();
         boolean alsoFailed = state.failed() || (bound == NO_CHARGE ? chargeFailed() : attempts.get(bound).failed());
@@ -98,13 +102,30 @@ final class Binding {
             Deductions sums = totals.deductions();
             matters.add(new Matter(Anomaly.Kind.EXCESS, "refunds and disputes exceed the payment by " + excess + ": "
                     + sums.refunded() + " refunded, " + sums.lost() + " lost and " + sums.open() + " open, after "
-                    + state.disputes() + (state.disputes() == 1 ? " dispute" : " disputes")));
+                    + state.disputes() + (state.disputes() == 1 ? " dispute" : " disputes")).besides(failures()));
         }
         for (int attempt = 0; attempt < attempts.size(); attempt++) {
             Matter matter = matterOf(attempt);
-            if (matter != null) matters.add(matter);
+            if (matter == null) continue;
+            boolean withSums = version5 && matter.kind() == Anomaly.Kind.SECOND_CHARGE;
+            matters.add(withSums ? matter.besides(takenBeside(attempts.get(attempt))) : matter);
         }
         return matters;
+    }
+
+    /** What has become of a second charge and the bound one. Sums can return to what they were, but the counts only grow. */
+    private String takenBeside(Attempt second) {
+        Exact ofSecond = second.deductions().total();
+        Exact ofBound = totals().deductions().total();
+        if (ofSecond.signum() == 0 && ofBound.signum() == 0 && state.disputes() == 0) return failures();
+        return "refunds and disputes come to " + ofSecond + " with this charge and " + ofBound + " with that one, after "
+                + state.disputes() + (state.disputes() == 1 ? " dispute" : " disputes")
+                + (failures().isEmpty() ? "" : ", and " + failures());
+    }
+
+    private String failures() {
+        Integer count = state.failedRefunds();
+        return count == null ? "" : count + (count == 1 ? " refund has failed" : " refunds have failed");
     }
 
     /** Why the ledger does not follow an attempt as it was reported, or null if it does. */

@@ -11,6 +11,21 @@ record Matter(Anomaly.Kind kind, String detail) {
     /** As releases up to 0.3.0 worded it. */
     static final Matter OLD_EXCESS = new Matter(Anomaly.Kind.EXCESS, "refunds and disputes exceed the payment");
 
+    private static final String BESIDES = "; besides, ";
+
+    /** The same with circumstances that cluster version 4 did not state. */
+    Matter besides(String circumstances) {
+        return circumstances.isEmpty() ? this : new Matter(kind, detail + BESIDES + circumstances);
+    }
+
+    /** As cluster version 4 worded it. */
+    Matter bare() {
+        int end = detail.lastIndexOf(BESIDES);
+        return end < 0 || (kind != Anomaly.Kind.EXCESS && kind != Anomaly.Kind.SECOND_CHARGE)
+                ? this
+                : new Matter(kind, detail.substring(0, end));
+    }
+
     /** @param ended how many of the payment's charges have failed, which makes each further try a matter of its own */
     static Matter stillProcessing(int ended) {
         return new Matter(Anomaly.Kind.PENDING_TOO_LONG,

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ final class PaymentDraft {
     private int parts;
     private int requests;
     private int disputes;
+    private int failedRefunds;
 
     /** @param version5 whether the entry follows {@link RuleVersion#V0_5} */
     PaymentDraft(PaymentRows rows, long payment, PaymentState state, boolean version5) {
@@ -65,10 +67,12 @@ final class PaymentDraft {
         storedParts = parts;
         requests = state.requests();
         disputes = state.disputes();
+        failedRefunds = Objects.requireNonNullElse(state.failedRefunds(), 0);
     }
 
     PaymentState state() {
-        return new PaymentState(confirmed, failed, deductions, List.copyOf(attempts), parts, requests, disputes);
+        return new PaymentState(confirmed, failed, deductions, List.copyOf(attempts), parts, requests, disputes,
+                failedRefunds == 0 ? null : failedRefunds);
     }
 
     void save() {
@@ -172,6 +176,7 @@ final class PaymentDraft {
             if (version5) request = request.keepLesser(fact.amount());
             put(withFailure(request.cite(fact.amount()).under(withThisAttempt(request)), fact));
         }
+        if (version5 && fact.type() == Fact.Type.REFUND_FAILED && !known.failed()) failedRefunds++;
         put(withFailure(known.notice(fact, alias).under(withThisAttempt(known)), fact));
     }
 

@@ -250,8 +250,8 @@ final class Payments {
         PaymentState next = draft.state();
         if (recorded != null || !next.equals(payment.state)) {
             save(payment.recorded, next, payment.recent, recorded);
-            draft.mattersBefore.addAll(before.matters());
-            draft.mattersAfter.addAll(after.matters());
+            draft.mattersBefore.addAll(before.matters(header.follows(RuleVersion.V0_5)));
+            draft.mattersAfter.addAll(after.matters(header.follows(RuleVersion.V0_5)));
         }
         overdue.follow(payment.recorded, before, after);
         oldRequests.follow(payment.recorded, next, after);

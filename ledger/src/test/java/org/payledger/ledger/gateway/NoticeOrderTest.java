@@ -40,6 +40,8 @@ import org.payledger.ledger.shard.RuleVersion;
 final class NoticeOrderTest {
     private static final String UNNAMED = "ask amount";
     private static final String REVIVING = "fail charge=c; succeed charge=d";
+    private static final String TWO_CHARGES = "succeed charge=c captured=1000 created=1;"
+            + " succeed charge=d captured=1000 created=2";
 
     private record End(PaymentView view, long merchant, long disputes, List<String> exceptions) {}
 
@@ -113,6 +115,7 @@ final class NoticeOrderTest {
             OneShard ledger = new OneShard();
             Recorded payment = ledger.pay("order", Story.AMOUNT);
             playAsACaller(ledger, payment, steps);
+            assertThat(ledger.balance("shop")).as("%s", steps).isEqualTo(400);
             Story.play(ledger, payment, "refund amount=300");
             assertThat(List.of(ledger.view(payment).totals().status(), ledger.balance("shop"), ledger.open()))
                     .as("%s", steps).containsExactly(Facts.Status.SUCCEEDED, 400L, List.of());
@@ -188,6 +191,48 @@ final class NoticeOrderTest {
     }
 
     @Test
+    void norAnEqualOneOfAnotherRefund() {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.play(ledger, payment, "refund amount=1001");
+        ledger.closeAll();
+        Story.playAll(ledger, payment, "unrefund amount=1001; refund id=y amount=1001");
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.EXCESS);
+    }
+
+    /** The operator closes the exception before each step. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refund charge=d amount=1000; unrefund charge=d amount=1000",
+            "refund charge=c amount=1000; unrefund charge=c amount=1000",
+            "open charge=c amount=1000; win charge=c amount=1000", "open charge=d amount=1000; win charge=d amount=1000"})
+    void aClosedSecondChargeDoesNotHideWhatBecomesOfEitherCharge(String story) {
+        OneShard ledger = new OneShard();
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, TWO_CHARGES);
+        for (String step : Story.steps(story)) {
+            ledger.closeAll();
+            Story.play(ledger, payment, step);
+            assertThat(ledger.openKinds()).as(step).containsExactly(Anomaly.Kind.SECOND_CHARGE);
+        }
+        ledger.closeAll();
+        Story.playAll(ledger, payment, TWO_CHARGES + ";" + story);
+        assertThat(ledger.open()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"refund charge=d amount=300, 1", "unrefund charge=d amount=300, 1", "succeed charge=e created=3, 2",
+            "fail charge=d, 0"})
+    void oneThatVersion4ListedIsReplacedOrWithdrawn(String step, int open) {
+        OneShard ledger = new OneShard();
+        ledger.version = RuleVersion.V0_4;
+        Recorded payment = ledger.pay("order", Story.AMOUNT);
+        Story.playAll(ledger, payment, TWO_CHARGES + "; refund charge=d amount=300");
+        ledger.version = RuleVersion.LATEST;
+        Story.play(ledger, payment, step);
+        assertThat(ledger.openKinds()).hasSize(open).allMatch(Anomaly.Kind.SECOND_CHARGE::equals);
+    }
+
+    @Test
     void aClosedContradictionDoesNotHideALargerAmount() {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
@@ -213,8 +258,9 @@ final class NoticeOrderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fail charge=b; process charge=c", "process charge=c; fail charge=b"})
-    void aSecondDebitIsListedOnceThoughTheFirstHadBeen(String story) {
+    @CsvSource({"fail charge=b; process charge=c, false", "process charge=c; fail charge=b, false",
+            "fail charge=b; process charge=c, true", "process charge=c; fail charge=b, true"})
+    void aSecondDebitIsListedOnceThoughTheFirstHadBeen(String story, boolean succeeds) {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
         Story.play(ledger, payment, "process charge=b");
@@ -222,7 +268,10 @@ final class NoticeOrderTest {
         Story.playAll(ledger, payment, story);
         ledger.sweepAfter(22 * LedgerScript.DAY);
         assertThat(ledger.open()).singleElement().asString().contains("PENDING_TOO_LONG", "after 1 that failed");
-        ledger.closeAll();
+        if (succeeds) Story.play(ledger, payment, "succeed charge=c captured=1000");
+        else
+            ledger.closeAll();
+        assertThat(ledger.open()).isEmpty();
         Story.playAll(ledger, payment, story);
         ledger.sweepAfter(0);
         assertThat(ledger.open()).isEmpty();

@@ -57,7 +57,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     List<String> of(ChargeFile file) {
         boolean described = !file.state.currency().isEmpty();
         List<String> complaints = new ArrayList<>(file.notes.returned().stream()
-                .map(Complaints::returned).toList());
+                .map(turn -> returns(turn).getFirst()).toList());
         if (file.name == null && described && ignoreUnnamed) return List.of();
         if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
         if (file.name != null && file.lacksRefundsInAll()) {
@@ -81,7 +81,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     static List<String> disproved(ChargeFile file) {
         if (file.name == null) return List.of();
         List<String> complaints = new ArrayList<>(List.of(UNNAMED));
-        file.notes.turns().forEach(turn -> complaints.add(returned(turn.refund())));
+        file.notes.turns().forEach(turn -> complaints.addAll(returns(turn)));
         file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));
         if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
         file.notes.totalsAfterAFailure().forEach(total -> complaints.add(unexplained(file, total)));
@@ -89,8 +89,14 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         return complaints;
     }
 
-    private static String returned(String refund) {
-        return RETURNED + refund + " has come back, and needs action";
+    /** Each return is a matter of its own, so that a closed one hides no other. The latest is first. */
+    private static List<String> returns(RefundNotes.Turn turn) {
+        return Stream.concat(turn.returns().stream().map(time -> ", since " + instant(time)), Stream.of(""))
+                .map(since -> RETURNED + turn.refund() + " has come back, and needs action" + since).toList();
+    }
+
+    private static Instant instant(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     }
 
     private static String lacking(ChargeFile file, long total) {
@@ -109,7 +115,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
 
     private static String unexplained(ChargeFile file, RefundNotes.Total total) {
         return UNEXPLAINED + total.amount() + " " + file.state.currency() + " at "
-                + Instant.EPOCH.plus(total.time(), ChronoUnit.MICROS)
+                + instant(total.time())
                 + ", without those that had failed, and the events of some have not come";
     }
 

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,8 +31,13 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     /** @param time the earliest by which it is known to have failed */
     record Failure(String refund, long time) {}
 
-    /** How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again. */
-    record Turn(String refund, long time, Way way) {
+    /**
+     * How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again.
+     *
+     * @param returns the latest times at which it is known to have come back, the latest first
+     */
+    record Turn(String refund, long time, Way way, List<Long> returns) {
+        private static final int MAX_RETURNS = 8;
         private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
                 .thenComparingLong(Turn::time).thenComparing(Turn::way);
 
@@ -43,15 +47,22 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         }
 
         static @Nullable Turn of(JsonNode refund, Envelope event) {
-            boolean hadLeft = refund.hasNonNull("failure_balance_transaction")
-                    || event.before().path("status").stringValue("").equals("succeeded");
+            boolean hadSucceeded = event.before().path("status").stringValue("").equals("succeeded");
+            boolean hadLeft = hadSucceeded || refund.hasNonNull("failure_balance_transaction");
             Way way = switch (refund.path("status").stringValue("")) {
                 case "succeeded" -> Way.SUCCEEDED;
                 case "failed", "canceled" -> Way.FAILED;
                 case "requires_action" -> hadLeft ? Way.RETURNED : null;
                 default -> null;
             };
-            return way == null ? null : new Turn(Envelope.idOf(refund), event.time(), way);
+            return way == null ? null : new Turn(Envelope.idOf(refund), event.time(), way,
+                    way == Way.RETURNED && hadSucceeded ? List.of(event.time()) : List.of());
+        }
+
+        private Turn join(Turn other) {
+            Turn later = ORDER.compare(this, other) >= 0 ? this : other;
+            return new Turn(refund, later.time, later.way, Stream.concat(returns.stream(), other.returns.stream())
+                    .distinct().sorted(Comparator.reverseOrder()).limit(MAX_RETURNS).toList());
         }
     }
 
@@ -61,7 +72,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
         if (turn == null) return next;
         // Those that have come back are first, in the order of their listing, so that the limit drops none that is listed.
         List<Turn> latest = Stream.concat(turns.stream(), Stream.of(turn))
-                .collect(Collectors.toMap(Turn::refund, one -> one, BinaryOperator.maxBy(Turn.ORDER),
+                .collect(Collectors.toMap(Turn::refund, one -> one, Turn::join,
                         LinkedHashMap::new))
                 .values().stream().sorted(Comparator.comparing(one -> one.way != Turn.Way.RETURNED)).toList();
         return new RefundNotes(next.totals, next.failures, takenBack, latest);
@@ -73,8 +84,8 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     }
 
     /** The refunds that have come back, and have neither succeeded again nor failed. The ledger still counts them. */
-    List<String> returned() {
-        return turns.stream().filter(turn -> turn.way == Turn.Way.RETURNED).map(Turn::refund).toList();
+    List<Turn> returned() {
+        return turns.stream().filter(turn -> turn.way == Turn.Way.RETURNED).toList();
     }
 
     /** Once Stripe has listed all of the charge's refunds. */

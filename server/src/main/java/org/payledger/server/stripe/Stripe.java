@@ -57,7 +57,7 @@ public final class Stripe implements AutoCloseable {
 
     /** Stripe gives up on a refused event after three days, so one that may have moved money is listed as well. */
     private static CompletableFuture<Result> refuse(JsonNode event, Problem problem, BackgroundGateway ledger) {
-        if (problem.retryable() || !event.at("/data/object").isObject()) throw problem;
+        if (problem.retryable() || !(event.at("/data/object").isObject() || event.has("related_object"))) throw problem;
         return ledger.call(gateway -> EventList.giveUp(gateway, Envelope.nameOf(event), problem))
                 .thenCompose(_ -> CompletableFuture.failedFuture(problem));
     }

@@ -150,8 +150,7 @@ class StripeBouncesTest extends StripeScript {
         sale.refund(3_000);
         sale.bounce().pay();
         rig.push();
-        String listed = rig.exceptions().getFirst().required("id").asString();
-        rig.background.call(gateway -> gateway.closeAnomaly(listed, "corrected")).join();
+        closeFirstException();
         record("no id", sale.refund(3_000));
         rig.finalizeUpgrade();
         assertThat(rig.exceptions()).noneMatch(one -> one.required("kind").asString().equals("excess"));
@@ -325,6 +324,29 @@ class StripeBouncesTest extends StripeScript {
         sale.finish(refund, succeeds);
         rig.send(rig.account.take().reversed());
         expect(succeeds ? "succeeded 7000" : "succeeded 10000");
+    }
+
+    @Test
+    void aSecondReturnIsListedThoughTheFirstWasClosed() {
+        Sale sale = sale().pay();
+        var refund = sale.refund(3_000);
+        for (int turn = 0; turn < 2; turn++) {
+            sale.finish(refund, true);
+            rig.account.second++;
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            List<Event> events = rig.account.take();
+            rig.send(events);
+            expect("succeeded 7000", "unfollowed");
+            closeFirstException();
+            rig.send(events);
+            expect("succeeded 7000");
+        }
+    }
+
+    private void closeFirstException() {
+        String listed = rig.exceptions().getFirst().required("id").asString();
+        rig.background.call(gateway -> gateway.closeAnomaly(listed, "seen")).join();
     }
 
     @Test

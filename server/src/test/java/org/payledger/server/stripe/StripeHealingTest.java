@@ -228,7 +228,9 @@ class StripeHealingTest {
         readOnANewNode(3 * DAY, 3 * DAY + 10);
         assertThat(rig.api.requests).hasValue(before + 2);
         assertThat(rig.exceptions()).hasSize(2)
-                .allSatisfy(listed -> assertThat(listed.toString()).contains("healing_gap", "acct_unlisted"));
+                .allSatisfy(listed -> assertThat(listed.toString()).contains("healing_gap", "acct_unlisted"))
+                .satisfiesExactlyInAnyOrder(listed -> assertThat(listed.toString()).contains("will try again"),
+                        listed -> assertThat(listed.toString()).contains("reads none until another is delivered"));
     }
 
     @Test

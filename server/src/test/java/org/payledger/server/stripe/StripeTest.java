@@ -374,6 +374,15 @@ class StripeTest extends StripeScript {
     }
 
     @Test
+    void soIsOneWhoseObjectCannotBeRead() {
+        Sale sale = sale().pay();
+        rig.push();
+        String refund = sale.refund(300, "succeeded", Map.of("payledger_refund", "x".repeat(256))).getId();
+        assertThat(rig.thin("refund.created", refund)).startsWith("400");
+        expect("succeeded 10000", "unfollowed");
+    }
+
+    @Test
     void aChargeIsLookedUpOnlyIfNoEventHasToldOfIt() {
         Sale sale = sale().pay();
         rig.account.take();

@@ -118,8 +118,10 @@ final class History {
         switch (fact.news()) {
             case REFUND_REQUESTED, REFUND_SUCCEEDED, REFUND_FAILED -> {
                 Story refund = stories.get(new Name(Part.REFUND, fact.request()));
-                // Releases before 0.4.0 recorded the processor's notice under the ledger's id.
-                if (refund == null || !refund.reported) refund = story(Part.REFUND, fact.subject());
+                if (refund == null || !refund.isMeantBy(fact)
+                        || stories.containsKey(new Name(Part.REFUND, fact.subject()))) {
+                    refund = story(Part.REFUND, fact.subject());
+                }
                 refund.learn(fact);
                 if (!fact.request().isEmpty())
                     labelled.computeIfAbsent(fact.request(), _ -> new LinkedHashSet<>()).add(refund);

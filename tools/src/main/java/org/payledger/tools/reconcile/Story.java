@@ -27,6 +27,8 @@ final class Story {
     boolean known;
     boolean requested;
     boolean reported;
+    /** Whether its first report named no charge, as before release 0.4.0. */
+    private boolean plain;
     /** Whether the ledger was told two amounts for it. */
     boolean restated;
 
@@ -83,10 +85,19 @@ final class Story {
         if (!request && !reported) steps.set(0, new Step(steps.getFirst().net, steps.getFirst().first, fact.time()));
         known = true;
         requested |= request;
+        plain |= !request && !reported && fact.charge().isEmpty();
         reported |= !request;
         reinstated = Math.max(reinstated, fact.reinstated());
         undone |= fact.news() == News.REFUND_FAILED || fact.news() == News.DISPUTE_WON;
         moveTo(undone ? 0 : Math.min(0, reinstated - amount), fact.time());
+    }
+
+    /**
+     * Whether news that bears this refund's id as its label is about this one. Releases before 0.4.0 recorded the
+     * processor's notice under the ledger's id. A success after a failure is a second try.
+     */
+    boolean isMeantBy(Learned labelled) {
+        return plain && !(undone && labelled.news() == News.REFUND_SUCCEEDED);
     }
 
     /** Takes this refund to be the one that a request asked for under another id. */

@@ -102,6 +102,20 @@ class JudgeTest {
         assertThat(judge(OLD, begun.apply(2L), ended)).isEmpty();
     }
 
+    /** Releases before 0.4.0 recorded the first try with no charge. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ch", ""})
+    void aSecondTryThatIsLabelledWithTheFirstTrysIdIsARefundOfItsOwn(String firstCharge) {
+        Clue failed = new Learned("p", "", true, News.REFUND_FAILED, "re", "", 300, 0, firstCharge, 0, 0, 0, List.of(),
+                130);
+        Clue again = new Learned("p", "", true, News.REFUND_SUCCEEDED, "second", "re", 300, 0, "ch", 0, 0, 0,
+                List.of(new Net("c", 300)), 140);
+        Clue row = new Row("p", Category.REFUND, "second", "re", -300, "USD", "", "", 0, new Place(0, 2));
+        assertThat(judge(NEW, charged(0, 120), failed, again, charge(1000), refund(-300), refund(300), row)).isEmpty();
+        assertThat(judge(NEW, charged(0, 120), failed, again, charge(1000), refund(-300), refund(300)))
+                .isEqualTo("refund missing in report");
+    }
+
     @Test
     void aRefundIsBookedAnywhereBetweenItsRequestAndItsNotice() {
         Clue notice = learned(News.REFUND_SUCCEEDED, "re", 300, 0, 400);
