@@ -19,7 +19,8 @@ public record PaymentState(boolean confirmed, boolean failed, Deductions deducti
         int requests, int disputes, @Since(5) @Nullable Integer failedRefunds) {
     public static final PaymentState NONE = new PaymentState(false, false, Deductions.NONE, List.of(), 0, 0, 0, null);
     public static final PaymentState FAILED = new PaymentState(false, true, Deductions.NONE, List.of(), 0, 0, 0, null);
-    public static final PaymentState CONFIRMED = new PaymentState(true, false, Deductions.NONE, List.of(), 0, 0, 0, null);
+    public static final PaymentState CONFIRMED = new PaymentState(true, false, Deductions.NONE, List.of(), 0, 0, 0,
+            null);
 
     /**
      * A charge that names the payment, and what has been reported of it.

@@ -118,7 +118,8 @@ final class Binding {
         Exact ofSecond = second.deductions().total();
         Exact ofBound = totals().deductions().total();
         if (ofSecond.signum() == 0 && ofBound.signum() == 0 && state.disputes() == 0) return failures();
-        return "refunds and disputes come to " + ofSecond + " with this charge and " + ofBound + " with that one, after "
+        return "refunds and disputes come to " + ofSecond + " with this charge and " + ofBound
+                + " with that one, after "
                 + state.disputes() + (state.disputes() == 1 ? " dispute" : " disputes")
                 + (failures().isEmpty() ? "" : ", and " + failures());
     }

@@ -204,7 +204,8 @@ final class NoticeOrderTest {
     @ParameterizedTest
     @ValueSource(strings = {"refund charge=d amount=1000; unrefund charge=d amount=1000",
             "refund charge=c amount=1000; unrefund charge=c amount=1000",
-            "open charge=c amount=1000; win charge=c amount=1000", "open charge=d amount=1000; win charge=d amount=1000"})
+            "open charge=c amount=1000; win charge=c amount=1000",
+            "open charge=d amount=1000; win charge=d amount=1000"})
     void aClosedSecondChargeDoesNotHideWhatBecomesOfEitherCharge(String story) {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);

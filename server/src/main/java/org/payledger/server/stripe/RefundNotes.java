@@ -55,8 +55,10 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 case "requires_action" -> hadLeft ? Way.RETURNED : null;
                 default -> null;
             };
-            return way == null ? null : new Turn(Envelope.idOf(refund), event.time(), way,
-                    way == Way.RETURNED && hadSucceeded ? List.of(event.time()) : List.of());
+            return way == null
+                    ? null
+                    : new Turn(Envelope.idOf(refund), event.time(), way,
+                            way == Way.RETURNED && hadSucceeded ? List.of(event.time()) : List.of());
         }
 
         private Turn join(Turn other) {

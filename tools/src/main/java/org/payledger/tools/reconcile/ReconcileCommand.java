@@ -99,7 +99,7 @@ public final class ReconcileCommand implements Callable<Integer> {
         if (output.json()) output.out().println(Json.MAPPER.writeValueAsString(Map.of("summary", summary)));
         else
             describe(summary);
-        output.out().flush();
+        Output.requireWritten(output.out());
         return summary.missingInLedger + summary.missingInReport + summary.differs == 0 ? 0 : MISMATCH;
     }
 

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -24,6 +27,7 @@ import org.payledger.client.Json;
 import org.payledger.client.LedgerClient;
 import org.payledger.client.model.Notification;
 import org.payledger.server.auth.Hmac;
+import org.payledger.tools.Main;
 import org.payledger.tools.cluster.TestCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -114,6 +118,20 @@ class ReconcileTest {
 
     private String until(Instant to, String... rows) throws IOException {
         return reconcile(file(rows) + " --currency NOK --from " + start + " --to " + to);
+    }
+
+    @Test
+    void anOutputThatCannotBeWrittenIsAFailure() throws IOException {
+        succeed(id);
+        var closed = new PrintWriter(Writer.nullWriter());
+        closed.close();
+        var errors = new StringWriter();
+        assertThat(
+                Main.commandLine().setOut(closed).setErr(new PrintWriter(errors, true)).execute("reconcile", "--json",
+                        "--dir", cluster.nodes().root().toString(), file(CHARGE), "--currency", "NOK", "--from",
+                        start.toString()))
+                .isEqualTo(1);
+        assertThat(errors.toString()).contains("cannot write to standard output");
     }
 
     @Test
