@@ -74,7 +74,10 @@ final class Leaps {
         dateMicros = leaderClockMicros;
         dateIgnored = header.follows(RuleVersion.V0_4) && (header.clock > 0 || !founding)
                 && leaderClockMicros - seen > LONGEST_OUTAGE_MICROS;
-        return dateIgnored ? seen : Math.max(header.clock + header.ageing.leastStep(stopwatch), leaderClockMicros);
+        if (dateIgnored) return seen;
+        // Half of the clocks are too few to make it leap, or to slow it.
+        long date = Math.max(leaderClockMicros, Math.min(seen, leaderClockMicros + tiedMicros));
+        return Math.max(header.clock + header.ageing.leastStep(stopwatch), date);
     }
 
     /** Starts a log entry, which is about to take the shard's clock to a time. */
@@ -83,9 +86,11 @@ final class Leaps {
         note(header.clock + header.ageing.seenUntil(stopwatch), time,
                 downtimeCounts ? LONGEST_OUTAGE_MICROS : TOLERANCE_MICROS);
         long seen = header.ageing.seenUntil(stopwatch);
-        if (runsSlowAt(time)) slowing.add(Math.max(0, header.clock + seen - time));
+        if (runsSlowAt(time)) slowing.ran(time, Math.max(0, header.clock + seen - time));
         lags.note(time, lagBehindClocks(time));
         long tie = lagBehindLaterHalf(time);
+        // A leap that the tie has outlived must not prove it right when it ends soon after.
+        if (tie > TOLERANCE_MICROS && totals.containsKey(time)) ties.put(time, tie);
         // A tie that ends in a stop is dated before the leap, which would otherwise seem to prove it right.
         ties.note(header.ageing.watchedUntil(stopwatch) || tie >= ties.at(time) ? time : time - 1, tie);
         if (header.follows(RuleVersion.V0_5))
@@ -99,16 +104,18 @@ final class Leaps {
     }
 
     /**
-     * Takes a replica's word that so much has really passed since a time. What was not counted goes to the first leap
-     * since, which the fewest holds have lived through. Time that ran slow would be counted twice.
+     * Takes a replica's word that so much has really passed since a time. What was not counted fills the earliest leaps
+     * since, which the fewest holds have lived through. While time ran slow, some may have passed outside any leap.
      */
     Reply witness(Command.Witness word) {
-        Long end = totals.higherKey(word.since());
-        if (end == null || slowing.hasBegun()) return Reply.OK;
-        Gap leap = new Gap(end - (microsUpTo(end) - microsUpTo(word.since())), end);
+        if (slowing.ranAfter(word.since())) return Reply.OK;
         long counted = header.clock - word.since() - microsSince(word.since()) + witnessed.microsSince(word.since());
-        if (word.micros() > counted && leap.length() <= LONGEST_WITNESSED_MICROS)
-            witnessed.add(leap, word.micros() - counted);
+        long left = word.micros() - counted;
+        for (long end : totals.tailMap(word.since(), false).keySet()) {
+            if (left <= 0) break;
+            Gap leap = new Gap(end - (microsUpTo(end) - microsUpTo(end - 1)), end);
+            left -= leap.length() <= LONGEST_WITNESSED_MICROS ? witnessed.add(leap, left) : leap.length();
+        }
         return Reply.OK;
     }
 
@@ -213,11 +220,14 @@ final class Leaps {
     private long tieThatStands(long since) {
         long lag = ties.at(since);
         if (lag == 0) return 0;
+        long last = since;
         long before = lag;
         long proved = 0;
         for (Map.Entry<Long, Long> later : ties.after(since).entrySet()) {
-            long leap = microsUpTo(later.getKey()) - microsUpTo(Math.max(since, later.getKey() - 2 * TOLERANCE_MICROS));
-            if (Math.abs(before - later.getValue() - leap) <= 2 * TOLERANCE_MICROS) proved += leap;
+            long leap = microsUpTo(later.getKey()) - microsUpTo(Math.max(last, later.getKey() - 2 * TOLERANCE_MICROS));
+            long gone = before - later.getValue();
+            if (gone > TOLERANCE_MICROS && Math.abs(gone - leap) <= 2 * TOLERANCE_MICROS) proved += leap;
+            last = later.getKey();
             before = later.getValue();
             lag = Math.min(lag, before + proved);
         }

@@ -26,6 +26,7 @@ public final class RowKeys {
     static final byte[] HOLDS_DATED = {'D'};
     static final byte[] WITNESSED = {'W'};
     static final byte[] SLOWING = {'w'};
+    static final byte[] LAST_SLOWED = {'v'};
     static final byte[] HOLDS_INDEXED = {'H'};
     /** Among the deadlines, this sorts after every time. */
     static final byte[] HOLDS_BY_ACCOUNT = {'h'};

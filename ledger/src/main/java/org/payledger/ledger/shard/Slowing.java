@@ -15,10 +15,24 @@ final class Slowing {
     private final Rows<Long> totals;
     /** Null until ledger time first runs slow, so that other ledgers keep no row for it. */
     private @Nullable Long totalMicros;
+    /** The time of the last log entry that ran slow, or 0. */
+    private long lastTime;
 
     Slowing(Store store) {
         totals = new Rows<>(store, Table.REGISTERS, Long.class);
         totalMicros = totals.get(RowKeys.SLOWING);
+        lastTime = Objects.requireNonNullElse(totals.get(RowKeys.LAST_SLOWED), 0L);
+    }
+
+    /** Notes a log entry whose time was ahead of its date, and has left out so much. */
+    void ran(long time, long micros) {
+        add(micros);
+        lastTime = time;
+        totals.put(RowKeys.LAST_SLOWED, time);
+    }
+
+    boolean ranAfter(long time) {
+        return lastTime > time;
     }
 
     /** @param micros negative if another shard's time has made up for some */

@@ -23,10 +23,13 @@ final class Witnessed {
         });
     }
 
-    void add(Gap leap, long micros) {
-        long total = Math.min(leap.length(), seen.getOrDefault(leap.to(), 0L) + micros);
+    /** Returns how much of it the leap had room for. */
+    long add(Gap leap, long micros) {
+        long before = seen.getOrDefault(leap.to(), 0L);
+        long total = Math.min(leap.length(), before + micros);
         seen.put(leap.to(), total);
         rows.put(RowKeys.timed(RowKeys.WITNESSED, leap.to(), 0), new Gap(leap.to() - total, leap.to()));
+        return total - before;
     }
 
     void forgetOne(LongPredicate isPast) {

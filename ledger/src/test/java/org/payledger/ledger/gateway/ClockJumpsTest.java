@@ -218,6 +218,22 @@ final class ClockJumpsTest extends LedgerScript {
         }
     }
 
+    /** The witness saw 30 s of two stops of 20 s, so the hold from between them has lived through 10 s at least. */
+    @Test
+    void whatAWitnessSawFillsTheEarlierStopFirst() {
+        long since = hold(600).time();
+        stopFor(20_000_000);
+        hold(700);
+        stopFor(20_000_000);
+        for (int witness = 0; witness < 2; witness++)
+            world.await(gateway.witness(0, since, world.date(0) - since - 10_000_000));
+        for (long[] step : new long[][]{{608, 200}, {612, 100}, {734, 100}, {738, 0}}) {
+            world.pass(since + step[0] * 1_000_000 - world.date(0));
+            world.await(gateway.tick(0));
+            assertThat(held()).as("after %d s", step[0]).isEqualTo(step[1]);
+        }
+    }
+
     @Test
     void onceTheClocksAreBackAHoldRefusesDebitsAgain() {
         hold(600);

@@ -11,8 +11,8 @@ import org.payledger.ledger.shard.Stopwatch;
 public final class Outages {
     private static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    /** The shard's time had reached {@code ledgerMicros} when this replica's monotonic clock read {@code atMicros}. */
-    public record Mark(long ledgerMicros, long atMicros) {}
+    /** The shard's time had reached {@code ledgerMicros} when this replica's monotonic clock read {@code atMicros}, before so many outages. */
+    public record Mark(long ledgerMicros, long atMicros, int outages) {}
 
     private @Nullable Stopwatch reading;
     private long ledgerMicros;
@@ -25,10 +25,14 @@ public final class Outages {
      * @param ageMicros how long ago it is known to have been written
      */
     synchronized void applied(@Nullable Stopwatch next, long clock, long nowMicros, long ageMicros) {
-        if (untold == null && reading != null && next != null) {
+        if (reading != null && next != null) {
             long logged = reading.run() == next.run() ? next.micros() - reading.micros() : 0;
-            if (Math.min(nowMicros - atMicros, clock - ledgerMicros) - logged > TOLERANCE_MICROS)
-                untold = new Mark(ledgerMicros, atMicros);
+            if (Math.min(nowMicros - atMicros, clock - ledgerMicros) - logged > TOLERANCE_MICROS) {
+                // A word that is on its way may not cover this one, so it must not count as told.
+                untold = untold == null
+                        ? new Mark(ledgerMicros, atMicros, 1)
+                        : new Mark(untold.ledgerMicros, untold.atMicros, untold.outages + 1);
+            }
         }
         reading = next;
         ledgerMicros = clock;

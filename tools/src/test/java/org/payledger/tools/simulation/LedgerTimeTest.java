@@ -83,6 +83,30 @@ final class LedgerTimeTest {
     }
 
     @Test
+    void thatReplicaTellsOfEveryOutageThatItSaw() {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        for (int round = 0; round < 3; round++)
+            restartTwoWhileTheThirdIsCutOff(cluster);
+        simulation.network().heal();
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    @Test
+    void itIsHeardThoughLedgerTimeOnceRanSlow() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        for (int seconds : List.of(-3, 3)) {
+            cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(seconds)));
+            cluster.scheduler.runFor(Duration.ofSeconds(4));
+        }
+        long expiry = placeHold(cluster);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        simulation.network().heal();
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    @Test
     @ExpectedToFail(value = "to the two that run, this is a restart with clocks that are ahead", withExceptions = AssertionError.class)
     void whileThatReplicaStaysAwayAHoldEndsOnTime() {
         Cluster cluster = started(Plan.calm());
@@ -172,7 +196,41 @@ final class LedgerTimeTest {
                 .hasMessage("the clocks have jumped past the hold's expiry time");
     }
 
-    /** Ledger time has run slow by 6 s, and so the hold's expiry time is as much too early. */
+    @Test
+    void norIsAStopTakenForProofOfAClockThatIsAheadByAsMuch() {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(Duration.ofSeconds(5));
+        cluster.ids().forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        openAccounts(cluster);
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        Order late = captureOf(cluster, "late", 20);
+        long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(20).toNanos();
+        List.of(0, 1).forEach(id -> cluster.machine(id).kill());
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
+        List.of(0, 1).forEach(cluster::start);
+        cluster.demand("a leader", () -> !cluster.leadersOf(0).isEmpty());
+        call(cluster, gateway -> gateway.tick(0));
+        cluster.start(2);
+        cluster.scheduler.runFor(Duration.ofNanos(expiry - cluster.scheduler.nowNanos()).plusMillis(100));
+        assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("late capture", late)))
+                .hasMessage("the clocks have jumped past the hold's expiry time");
+    }
+
+    @Test
+    void withOneNodeDownAClockThatIsBehindDoesNotSlowLedgerTime() {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(Duration.ofHours(-1));
+        cluster.ids().forEach(cluster::start);
+        cluster.demand("a cluster that is well", cluster::isWell);
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofMinutes(3));
+        long time = call(cluster, gateway -> gateway.tick(0));
+        assertThat(cluster.machine(0).wallMicros() - time).isBetween(-100_000L, 100_000L);
+    }
+
+    /** Ledger time has missed two stops of 4 s, and so the hold's expiry time is as much too early. */
     @Test
     void aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight() {
         var cluster = new Cluster(simulation, Plan.calm(), diary);
@@ -182,6 +240,10 @@ final class LedgerTimeTest {
         openAccounts(cluster);
         assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
         cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        simulation.network().heal();
         cluster.scheduler.runFor(Duration.ofMinutes(7));
         Order timely = captureOf(cluster, "timely", 30);
         Order late = captureOf(cluster, "late", 30);
