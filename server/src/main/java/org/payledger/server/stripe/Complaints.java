@@ -91,7 +91,9 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
 
     /** Each return is a matter of its own, so that a closed one hides no other. The latest is first. */
     private static List<String> returns(RefundNotes.Turn turn) {
-        return Stream.concat(turn.returns().stream().map(time -> ", since " + instant(time)), Stream.of(""))
+        return Stream
+                .concat(turn.returns().stream().filter(time -> time != RefundNotes.Turn.UNDATED)
+                        .map(time -> ", since " + instant(time)), Stream.of(""))
                 .map(since -> RETURNED + turn.refund() + " has come back, and needs action" + since).toList();
     }
 

@@ -37,6 +37,9 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      * @param returns the latest times at which it is known to have come back, the latest first
      */
     record Turn(String refund, long time, Way way, List<Long> returns) {
+        /** Stands for a return whose time is not known. */
+        static final long UNDATED = 0;
+
         private static final int MAX_RETURNS = 8;
         private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
                 .thenComparingLong(Turn::time).thenComparing(Turn::way);
@@ -58,13 +61,16 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
             return way == null
                     ? null
                     : new Turn(Envelope.idOf(refund), event.time(), way,
-                            way == Way.RETURNED && hadSucceeded ? List.of(event.time()) : List.of());
+                            way == Way.RETURNED ? List.of(hadSucceeded ? event.time() : UNDATED) : List.of());
         }
 
-        private Turn join(Turn other) {
-            Turn later = ORDER.compare(this, other) >= 0 ? this : other;
-            return new Turn(refund, later.time, later.way, Stream.concat(returns.stream(), other.returns.stream())
-                    .distinct().sorted(Comparator.reverseOrder()).limit(MAX_RETURNS).toList());
+        /** A thin event shows no change of status, but a return that follows an earlier one's end is new all the same. */
+        private Turn join(Turn news) {
+            Turn later = ORDER.compare(this, news) >= 0 ? this : news;
+            boolean again = way == Way.SUCCEEDED && !returns.isEmpty() && later.way == Way.RETURNED;
+            return new Turn(refund, later.time, later.way,
+                    Stream.concat(returns.stream(), again ? Stream.of(news.time) : news.returns.stream()).distinct()
+                            .sorted(Comparator.reverseOrder()).limit(MAX_RETURNS).toList());
         }
     }
 

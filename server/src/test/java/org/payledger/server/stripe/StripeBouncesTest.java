@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.shard.RuleVersion;
 import tools.jackson.databind.JsonNode;
 
@@ -123,10 +124,7 @@ class StripeBouncesTest extends StripeScript {
         if (recorded) record("no id", refund);
         sale.bounce();
         rig.push();
-        var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());
-        opened.file.add(Sighting.of(Sighting.Kind.REFUND, StripeApi.read(refund.toJson().getBytes(UTF_8)),
-                Envelope.of(StripeApi.read("{\"type\":\"refund.created\"}".getBytes(UTF_8)))));
-        assertThat(opened.save()).isTrue();
+        fileInSilence(sale, refund);
         sale.pay();
         rig.push();
         expect(state);
@@ -140,6 +138,29 @@ class StripeBouncesTest extends StripeScript {
         sale.finish(refund, false);
         rig.push();
         expect("succeeded 10000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the backfill reads no notice that waits", withExceptions = AssertionError.class)
+    void soIsOneWhosePaymentIsMadeOnlyAfterwards() throws IOException, InterruptedException {
+        restart(false, false, RuleVersion.V0_4);
+        rig.ledger.announce(RuleVersion.V0_4.number());
+        Sale sale = rig.sale("late", 10_000).submitDebit().succeed();
+        var refund = sale.refund(3_000);
+        sale.bounce();
+        pushOnly("charge.failed");
+        fileInSilence(sale, refund);
+        rig.finalizeUpgrade();
+        rig.pay("late", 10_000);
+        rig.finalizeUpgrade();
+        assertThat(rig.exceptionKinds()).containsExactly("excess");
+    }
+
+    private void fileInSilence(Sale sale, Refund refund) {
+        var opened = new ChargeFiles().open(rig.background, "", sale.charge.getId());
+        opened.file.add(Sighting.of(Sighting.Kind.REFUND, StripeApi.read(refund.toJson().getBytes(UTF_8)),
+                Envelope.of(StripeApi.read("{\"type\":\"refund.created\"}".getBytes(UTF_8)))));
+        assertThat(opened.save()).isTrue();
     }
 
     @Test
@@ -341,6 +362,24 @@ class StripeBouncesTest extends StripeScript {
             closeFirstException();
             rig.send(events);
             expect("succeeded 7000");
+        }
+    }
+
+    @Test
+    void soIsOneThatOnlyThinEventsTellOf() {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        refund.setFailureBalanceTransaction("txn_back");
+        Instant time = Instant.ofEpochSecond(rig.account.second);
+        for (int turn = 1; turn <= 3; turn++) {
+            refund.setStatus("requires_action");
+            rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn));
+            expect("succeeded 7000", "unfollowed");
+            closeFirstException();
+            rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn + 1));
+            expect("succeeded 7000");
+            refund.setStatus("succeeded");
+            rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn + 2));
         }
     }
 
