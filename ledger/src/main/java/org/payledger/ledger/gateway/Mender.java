@@ -45,7 +45,7 @@ final class Mender {
     Mender(Gateway gateway, int shard, int forcedQuorums) {
         calls = gateway.calls;
         spans = gateway.spans;
-        strays = new StrayResults(calls, shard, gateway.rules().windowMicros());
+        strays = new StrayResults(calls, shard, gateway.rules());
         openings = new LostOpenings(calls, shard);
         this.shard = shard;
         this.forcedQuorums = forcedQuorums;
@@ -121,6 +121,7 @@ final class Mender {
     private void startAgain() {
         cursors.clear();
         walked.clear();
+        strays.startAgain();
     }
 
     private CompletableFuture<Boolean> walk(int lane) {

@@ -2,38 +2,40 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
-import org.payledger.ledger.protocol.Mended;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Query;
 import org.payledger.ledger.protocol.Reply;
 
 /**
  * Ties a forced shard's own results to their keys on other shards, so that those do not pay again. A deposed leader's last entries
- * may claim and execute keys whose slots the lost replicas went on to give away. And a <b>rival</b>, which is another survivor that was forced
- * before this one, may have lacked some results, whose claims were then renewed.
+ * may claim and execute keys whose slots the lost replicas went on to give away. And while one of its {@link Rivals} served, any
+ * result may have been missing, so that its claim was renewed or lost. After a failure that walk goes on from where it was.
  */
 final class StrayResults {
     private final Calls calls;
     private final int shard;
-    private final long windowMicros;
+    private final LedgerRules rules;
     private final LostTime lostTime;
+    /** The cursor of each walk that has begun. */
+    private final Map<Doubt, byte[]> cursors = new HashMap<>();
     /** A shard with no password is at cluster version 4, where no owner can take a claim. */
     private boolean canAdopt;
 
-    StrayResults(Calls calls, int shard, long windowMicros) {
+    StrayResults(Calls calls, int shard, LedgerRules rules) {
         this.calls = calls;
         this.shard = shard;
-        this.windowMicros = windowMicros;
+        this.rules = rules;
         lostTime = new LostTime(calls, shard);
     }
 
@@ -41,62 +43,48 @@ final class StrayResults {
     CompletableFuture<Boolean> adopt() {
         return calls.doubts(shard).thenAccept(state -> canAdopt = state.password() != null)
                 .thenCompose(_ -> lostTime.exists())
-                .thenCompose(
-                        applies -> applies ? ofSentSlots().thenCompose(_ -> afterRivals()) : completedFuture(true));
+                .thenCompose(applies -> applies ? ofSentSlots().thenCompose(_ -> ofAllSlots()) : completedFuture(true));
+    }
+
+    void startAgain() {
+        cursors.clear();
     }
 
     private CompletableFuture<Boolean> ofSentSlots() {
         // Widening a doubt of no slots leaves just those that the shard has sent.
         SlotMap none = allOf(shard + 1);
-        return lostTime.widen(new Doubt(shard, Integer.MAX_VALUE, Long.MAX_VALUE, none, null)).thenCompose(
-                sent -> !canAdopt || sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent, true));
+        return lostTime.widen(new Doubt(shard, Doubt.OWN_RESULTS, Long.MAX_VALUE, none, null)).thenCompose(
+                sent -> !canAdopt || sent.slots().equals(none) ? completedFuture(true) : adoptAll(sent));
     }
 
-    /** A rival has left fences on the other shards that this one lacks. A result that it lost may be of a claim from a window before. */
-    private CompletableFuture<Boolean> afterRivals() {
-        return Futures.all(IntStream.range(0, calls.shards()).boxed().toList(), this::fencesOn).thenCompose(fences -> {
-            OptionalLong parted = fences.stream().flatMap(List::stream)
-                    .filter(doubt -> !fences.get(shard).contains(doubt) || looksLikeAnyOther(doubt))
-                    .mapToLong(Doubt::after).min();
-            return parted.isEmpty()
-                    ? completedFuture(true)
-                    : adoptAll(new Doubt(shard, Integer.MAX_VALUE, Math.max(0, parted.getAsLong() - windowMicros),
-                            allOf(shard), null), false);
-        });
-    }
-
-    /** At cluster version 4, two survivors that know of no committed time put up the same fence. */
-    private static boolean looksLikeAnyOther(Doubt doubt) {
-        return doubt.id() == null && doubt.after() == 0;
-    }
-
-    /** Those that this shard's forced quorums have put up. */
-    private CompletableFuture<List<Doubt>> fencesOn(int other) {
-        return calls.read(other, new Query.GetRegister(Mended.FENCES_REGISTER))
-                .thenApply(reply -> Mended.fences(((Reply.Value) reply).register()).stream()
-                        .filter(doubt -> doubt.shard() == shard && doubt.forcedQuorums() > 0).toList());
+    private CompletableFuture<Boolean> ofAllSlots() {
+        return new Rivals(calls, shard).areRuledOut().thenCompose(ruledOut -> ruledOut
+                ? completedFuture(true)
+                : adoptAll(new Doubt(shard, Doubt.OWN_RESULTS, 0, allOf(shard), null)));
     }
 
     private SlotMap allOf(int owner) {
         return new SlotMap(0, shard + 2, List.of(new SlotMap.Range(0, owner)));
     }
 
-    /** @param evenUnclaimed whether a key's owner may never have had its claim */
-    private CompletableFuture<Boolean> adoptAll(Doubt covered, boolean evenUnclaimed) {
+    private CompletableFuture<Boolean> adoptAll(Doubt covered) {
         long until = calls.clock();
-        return Futures.loop(new byte[0],
+        return Futures.loop(cursors.getOrDefault(covered, new byte[0]),
                 cursor -> calls.read(shard, new Query.ImpliedClaims(covered, until, cursor)).thenCompose(reply -> {
+                    cursors.put(covered, cursor);
                     Reply.Parcels page = (Reply.Parcels) reply;
-                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel, evenUnclaimed))
+                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel))
                             .thenApply(_ -> Optional.of(page.cursor()).filter(next -> next.length > 0));
                 }));
     }
 
-    private CompletableFuture<Reply> adopt(Parcel.OfClaim own, boolean evenUnclaimed) {
+    /** A key that may have expired is left free, or to its next use. */
+    private CompletableFuture<Reply> adopt(Parcel.OfClaim own) {
+        long endOfLife = own.claim().time() + rules.keyLifeMicros();
         return calls.atOwner(own.key().slot(), owner -> claimOn(owner, own.key())).thenCompose(reply -> {
             if (!(reply instanceof Reply.Claimed claim))
-                return evenUnclaimed ? replace(own, 0) : completedFuture(reply);
-            if (claim.time() == own.claim().time()) return completedFuture(Reply.OK);
+                return calls.clock() > endOfLife ? completedFuture(reply) : replace(own, 0);
+            if (claim.time() == own.claim().time() || claim.time() > endOfLife) return completedFuture(Reply.OK);
             return calls.read(claim.shard(), new Query.FindKey(own.key(), claim.time())).thenCompose(
                     result -> result instanceof Reply.Absent ? replace(own, claim.time()) : completedFuture(result));
         });

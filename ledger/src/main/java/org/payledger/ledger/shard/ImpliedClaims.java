@@ -69,6 +69,12 @@ final class ImpliedClaims {
             if (recorded.transaction().keyPrefix() != KeyHash.NO_PREFIX) {
                 firstWithPrefix = Math.min(firstWithPrefix, position);
             }
+            if (query.doubt().forcedQuorums() == Doubt.OWN_RESULTS) {
+                if (query.doubt().covers(slot)
+                        && (row.value() instanceof KeyResult.Tagged || !hasOwnTag(recorded, key)))
+                    claims.add(claimOf(row, slot, recorded));
+                continue;
+            }
             // Before 0.3.0 no result kept its slot. Nothing looks for a claim in a slot that is not its key's.
             IntStream tags = position < firstWithPrefix
                     ? recorded.entries().stream().map(Entry::account).mapToInt(SlotMap::slotOf)
@@ -77,10 +83,25 @@ final class ImpliedClaims {
                     && query.doubt().id() != null;
             IntStream.concat(IntStream.concat(IntStream.of(slot), tags).distinct().filter(query.doubt()::covers),
                     mayHaveAnyTag ? IntStream.of(KeyHash.UNKNOWN_SLOT) : IntStream.empty())
-                    .forEach(each -> claims.add(new Parcel.OfClaim(new KeyHash(each, key),
-                            new Claim(fingerprintOf(row.value(), recorded, key, time), territory.shard, time))));
+                    .forEach(each -> claims.add(claimOf(row, each, recorded)));
         }
         return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(0));
+    }
+
+    private Parcel claimOf(Rows.Row<KeyResult> result, int slot, Recorded recorded) {
+        Digest key = RowKeys.digestOf(result.key());
+        long time = claimTimeOf(result.key());
+        return new Parcel.OfClaim(new KeyHash(slot, key),
+                new Claim(fingerprintOf(result.value(), recorded, key, time), territory.shard, time));
+    }
+
+    /** A result does not keep a slot that was this shard's. Its claim is then among this shard's rows. */
+    private boolean hasOwnTag(Recorded recorded, Digest key) {
+        long prefix = recorded.transaction().keyPrefix();
+        return prefix != KeyHash.NO_PREFIX
+                ? KeyHash.slotOf(prefix) != KeyHash.untaggedSlot(key)
+                : recorded.entries().stream().map(entry -> new KeyHash(SlotMap.slotOf(entry.account()), key))
+                        .anyMatch(tagged -> keys.claims.get(RowKeys.key(tagged)) != null);
     }
 
     /** After the results come the claims that are their own results, in slots that this shard once owned. */
@@ -98,8 +119,11 @@ final class ImpliedClaims {
                 key -> RowKeys.slotOf(key) < end, RESULTS_PER_PAGE);
         for (Rows.Row<ClaimRow> row : page.rows()) {
             Claim claim = row.value().claim();
-            if (row.value().position() != 0 && claim.time() > after && claim.time() <= query.until()) {
-                claims.add(new Parcel.OfClaim(RowKeys.keyOf(row.key()), claim));
+            KeyHash key = RowKeys.keyOf(row.key());
+            if (claim.time() <= after || claim.time() > query.until()) continue;
+            if (row.value().position() != 0 || (doubt.forcedQuorums() == Doubt.OWN_RESULTS
+                    && claim.shard() == territory.shard && keys.result(key, claim.time()) != null)) {
+                claims.add(new Parcel.OfClaim(key, claim));
             }
         }
         return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(end));

@@ -2,8 +2,16 @@ package org.payledger.ledger.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.SlotMap;
@@ -45,14 +53,97 @@ final class RivalSurvivorTest extends ForcedLedger {
         assertPaidOnce(paid);
     }
 
+    /** The key's shard loses the rival's fence, and takes the renewed claim back from the rival's result. */
+    @Test
+    void alsoIfTheKeysShardHasBeenForcedSince() {
+        open(RuleVersion.LATEST);
+        TransactionId paid = applied(foreignKey, deposit);
+        List<Integer> unfenced = world.shards.stream().map(SimulatedShard::entries).toList();
+        Runnable forceTheRival = loseAndMend();
+        applied(foreignKey, deposit);
+        IntStream.of(SURVIVOR, THIRD).forEach(shard -> world.shards.get(shard).loseAllBut(unfenced.get(shard)));
+        mend();
+        forceTheRival.run();
+        mend();
+        assertPaidOnce(paid);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void orLostTheClaimTogetherWithTheFirstSurvivor(RuleVersion version) {
+        open(version);
+        int unclaimed = world.shards.get(SURVIVOR).entries();
+        TransactionId paid = applied(foreignKey, deposit);
+        world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        loseAndMend().run();
+        mend();
+        if (version == RuleVersion.V0_4) assertUnavailable(gateway.submit(foreignKey, deposit));
+        world.follow(RuleVersion.LATEST);
+        mend();
+        assertPaidOnce(paid);
+    }
+
+    /** The new shard has never seen a fence. A key that takes two steps keeps its tag only in its claim. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orTheLedgerHasGrownSince(boolean takesTwoSteps) {
+        World grown = new World(1, world.rules, 1, 1);
+        World.Node first = grown.new Node();
+        if (takesTwoSteps) first.grown = grown.map;
+        String tagged = "{basket}order";
+        int slot = KeyHash.of(Hashes.sha256(), tagged).slot();
+        SimulatedShard only = grown.shards.getFirst();
+        grown.await(first.gateway.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
+        int unpaid = only.entries();
+        grown.await(first.gateway.submit(tagged, deposit));
+        grown.send(0, new Command.Tick());
+        Runnable forceTheRival = only.keepRival();
+        only.loseAllBut(unpaid);
+        mend(grown);
+        grown.await(grown.newGateway().moveSlots(slot, slot + 1, 1));
+        grown.adoptMove(slot, slot + 1, 1);
+        forceTheRival.run();
+        mend(grown);
+        grown.await(grown.newGateway().submit(tagged, deposit));
+        assertThat(grown.await(grown.newGateway().account(shop)).orElseThrow().balance().longValueExact()).isEqualTo(5);
+    }
+
+    /** No other shard is forced and no slot moves, so it does not walk its results, and misses a claim that the test has taken. */
+    @Test
+    void aSingleLossHasNoRival() {
+        open(RuleVersion.LATEST);
+        applied(foreignKey, deposit);
+        int unclaimed = world.shards.get(SURVIVOR).entries();
+        applied("{" + ann + "}next", deposit);
+        world.shards.get(SURVIVOR).goBackTo(unclaimed);
+        loser.loseAllBut(loser.entries());
+        mend();
+        assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void theWalkLeavesTaggedAndExpiredKeysAsTheyAre(RuleVersion version) {
+        open(RuleVersion.V0_3);
+        applied(foreignKey, deposit);
+        world.pass(world.rules.keyLifeMicros());
+        applied("{" + shop + "}old", deposit);
+        world.follow(version);
+        node.grown = world.map;
+        applied("{" + account("basket", LOSER) + "}new", deposit);
+        world.shards.forEach(SimulatedShard::force);
+        mend();
+        assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
+        applied(foreignKey, deposit);
+        assertThat(balance(shop)).isEqualTo(20);
+    }
+
     @Test
     @ExpectedToFail(value = "both were acknowledged, and both survive", withExceptions = AssertionError.class)
     void whatWasMadeAgainOnAnotherShardPaysOnce() {
         open(RuleVersion.LATEST);
         applied(key, deposit);
-        Runnable forceTheRival = loser.keepRival();
-        loser.loseAllBut(surviving);
-        mend();
+        Runnable forceTheRival = loseAndMend();
         move(SlotMap.slotOf(shop), THIRD);
         world.await(world.newGateway().submit(key, deposit));
         forceTheRival.run();
@@ -63,12 +154,26 @@ final class RivalSurvivorTest extends ForcedLedger {
     private TransactionId loseTwice(RuleVersion version) {
         open(version);
         TransactionId paid = applied(foreignKey, deposit);
-        Runnable forceTheRival = loser.keepRival();
-        loser.loseAllBut(surviving);
-        mend();
+        Runnable forceTheRival = loseAndMend();
         assertThat(applied(foreignKey, deposit)).isNotEqualTo(paid);
         forceTheRival.run();
         return paid;
+    }
+
+    private Runnable loseAndMend() {
+        Runnable forceTheRival = loser.keepRival();
+        loser.loseAllBut(surviving);
+        mend();
+        return forceTheRival;
+    }
+
+    private static void mend(World ledger) {
+        Janitor janitor = new Janitor(ledger.newGateway(), 0);
+        for (int round = 0; round < 8; round++) {
+            ledger.shards.getFirst().inform(janitor);
+            janitor.run();
+            ledger.pass(SECOND);
+        }
     }
 
     private void assertPaidOnce(TransactionId paid) {
