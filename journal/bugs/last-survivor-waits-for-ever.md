@@ -9,7 +9,7 @@
 **Fix.** Once every node answers that could have founded the shard, the survivor takes in their maps and goes on, since nobody is left who could know more (`Vouchers`). `status` now says to start the lost nodes on empty disks.
 
 At first only the staying nodes had to answer. A developer, a model, read that nodes which the order's map has as about to start may since have started, and hold the shard. In the simulation it was then founded a second time beside
-their sound disks. So they must answer too.
+their sound disks. The tester of the fix, a model, showed the same on real processes. So they must answer too.
 
 **Test.** `ForcedMapTest.unlessNoOtherNodeIsLeft` and `nodesThatWereBeingAddedMayBeLeft`.
 

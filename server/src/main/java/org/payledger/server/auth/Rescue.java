@@ -19,21 +19,18 @@ import org.payledger.storage.files.SealedFile;
  *
  * @param key a new admin key, which is added if the review leaves no other that works
  * @param operatorsHash the hash of the key that the operator uses now, or empty if the command was shown none
+ * @param forcedQuorums what the order brings their count to. It serves no later one, since its key may be revoked by then
  */
-public record Rescue(ApiKey key, String operatorsHash) {
+public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
     public static final String REGISTER = "api_keys_rescue";
     private static final SealedFile FILE = new SealedFile(0x504C524B, 1);
     private static final Codec<Rescue> CODEC = Codec.of(Rescue.class);
-    private static final Codec<Handed> HANDED = Codec.of(Handed.class);
-
-    /** A rescue serves one forced quorum only, since its key may be revoked before the next. */
-    private record Handed(int forcedQuorums, Rescue rescue) {}
 
     public void write(Path file) throws IOException {
         FILE.write(file, CODEC.encode(this));
     }
 
-    /** It blocks. The command of an earlier release writes no file. */
+    /** It blocks. The command of an earlier release writes no file, and so may leave an old one in place. */
     public static Optional<Rescue> read(Path file) {
         try {
             return Files.exists(file) ? Optional.of(CODEC.decode(FILE.read(file))) : Optional.empty();
@@ -43,17 +40,15 @@ public record Rescue(ApiKey key, String operatorsHash) {
     }
 
     CompletableFuture<Boolean> handOver(Gateway gateway) {
-        return gateway.forcedQuorums(0).thenCompose(forced -> gateway.register(REGISTER).thenCompose(read -> {
-            byte[] handed = HANDED.encode(new Handed(forced, this));
-            return Arrays.equals(read.value(), handed)
-                    ? completedFuture(true)
-                    : gateway.compareAndSet(REGISTER, read.version(), handed).thenCompose(_ -> handOver(gateway));
-        }));
+        byte[] handed = CODEC.encode(this);
+        return gateway.forcedQuorums(0).thenCompose(forced -> gateway.register(REGISTER)
+                .thenCompose(read -> forced != forcedQuorums || Arrays.equals(read.value(), handed)
+                        ? completedFuture(true)
+                        : gateway.compareAndSet(REGISTER, read.version(), handed).thenCompose(_ -> handOver(gateway))));
     }
 
     static CompletableFuture<Optional<Rescue>> handedAfter(Gateway gateway, int forcedQuorums) {
         return gateway.register(REGISTER).thenApply(read -> Optional.of(read).filter(set -> set.version() > 0)
-                .map(set -> HANDED.decode(set.value())).filter(handed -> handed.forcedQuorums == forcedQuorums)
-                .map(Handed::rescue));
+                .map(set -> CODEC.decode(set.value())).filter(rescue -> rescue.forcedQuorums == forcedQuorums));
     }
 }

@@ -103,12 +103,17 @@ class KeysAfterLossTest {
     /** Does what the command and the survivor do once shard 0 is forced, and returns the command's new key. */
     private String rescueByAnOperatorWith(String key) {
         String secret = Secrets.newApiKey();
-        var rescue = new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(key));
+        var rescue = new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(key),
+                ledger.forcedQuorums(0));
+        handOver(rescue);
+        return secret;
+    }
+
+    private void handOver(Rescue rescue) {
         var loop = new DefaultEventLoop();
         new BackgroundGateway(ledger.gateway(loop), loop)
                 .call(gateway -> KeyReview.makeDue(gateway, Optional.of(rescue))).join();
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-        return secret;
     }
 
     private List<Integer> statusesOnTheSurvivor(String... secrets) {
@@ -311,6 +316,24 @@ class KeysAfterLossTest {
         }
         revokeAndLoseThat(lost, ROOT_KEY, ApiKey.idOf(Secrets.hash(rescue)), 0, 1);
         assertThat(statusesOnTheSurvivor(rescue)).containsExactly(401);
+    }
+
+    /** The command of 0.4.0 leaves the file of an earlier order in place. */
+    @Test
+    void norIsItIfTheSurvivorFindsItsFileAgain() {
+        ledger.force(0);
+        ledger.force(1);
+        String secret = Secrets.newApiKey();
+        var rescue = new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), "", 1);
+        handOver(rescue);
+        String admin;
+        try (TestNode node = new TestNode(ledger, survivor)) {
+            assertThat(status(node, secret)).isEqualTo(200);
+            admin = node.call("POST", "/v1/api_keys", "{'name':'ops','role':'admin'}", bearer(secret)).text("secret");
+        }
+        revokeAndLoseThat(lost, admin, rescue.key().id(), 0, 1);
+        handOver(rescue);
+        assertThat(statusesOnTheSurvivor(secret)).containsExactly(401);
     }
 
     @Test

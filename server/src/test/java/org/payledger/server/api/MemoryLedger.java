@@ -205,6 +205,10 @@ public class MemoryLedger {
         clusterVersion = version;
     }
 
+    int forcedQuorums(int shard) {
+        return forcedQuorums.getOrDefault(shard, 0);
+    }
+
     /** Says that the shards that were forced have all their copies again. */
     void repair() {
         repaired = true;

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.consensus.Consensus;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.auth.Secrets;
@@ -21,7 +22,8 @@ final class RescueKey {
         String secret = Secrets.newApiKey();
         var key = new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN,
                 TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        new Rescue(key, operatorsKey(node, mapFile).map(Secrets::hash).orElse("")).write(node.rescue());
+        new Rescue(key, operatorsKey(node, mapFile).map(Secrets::hash).orElse(""),
+                Consensus.forcedQuorums(node.consensus(), 0) + 1).write(node.rescue());
         return "A forced quorum may turn the API keys off, root too. If it leaves no admin key that works, this new one"
                 + " will. Keep it, since it cannot be shown again: " + secret;
     }
