@@ -12,3 +12,5 @@ It refuses if one of the nodes has been started. `init` shares the code (`Draft`
 **Test.** `InitCommandTest.canBeRunAgainIfItWasKilledAsItMovedItsFilesIntoPlace` and `butNotIfANodeOfThoseHasRunSince`.
 
 **Cost.** None.
+
+**A bug in the fix.** At first it compared an absolute path with a relative one, so `up`, `init` and `restore` failed with a relative `--dir`. `LauncherTest` showed that in the next full run.

@@ -46,8 +46,8 @@ record Draft(ClusterDirectory files, ClusterDirectory home) implements AutoClose
                 throw new CommandFailure(home.root() + " already has a file named " + file.getFileName());
         }
         Path first = files.node(0).root();
-        List<Path> between = all.stream().filter(file -> !file.equals(first) && !file.equals(files.accessFile()))
-                .toList();
+        List<Path> between = all.stream()
+                .filter(file -> !file.endsWith(first.getFileName()) && !file.equals(files.accessFile())).toList();
         Files.write(contents(), between.stream().map(file -> file.getFileName().toString()).toList());
         Disk.syncTree(files.root());
         try {
