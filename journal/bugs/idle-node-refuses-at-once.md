@@ -13,4 +13,4 @@
 **Test.** `GreedyCallersTest.theTimeForWhichANodeWasIdleIsNoPartOfAWait`.
 
 Another test of that class, `refusesTheSlowestUploadToMakeRoom`, hung in 2 of 60 runs on one core. It waited until the node held three whole uploads, but bytes that wait to be parsed count too, and the node
-had rightly refused the first already. It now goes on in either case, and asserts the same.
+had rightly refused the first already. Its server now has 14 MB in place of 12 MiB, which holds three uploads with those bytes and never four. Its waits and assertions are the same.

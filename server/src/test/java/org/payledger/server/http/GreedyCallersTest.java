@@ -91,13 +91,13 @@ class GreedyCallersTest extends ServerFixture {
 
     @Test
     void refusesTheSlowestUploadToMakeRoom() {
-        HttpServer server = start(new Limits(10, MEMORY, ROOM, LONG, LONG, LONG));
+        // Three uploads fit, together with the bytes of each that wait to be parsed. Four never do.
+        HttpServer server = start(new Limits(10, 14_000_000, ROOM, LONG, LONG, LONG));
         List<Wire> uploads = new ArrayList<>();
         for (int i = 0; i < 4; i++) {
             // The kernel takes megabytes at once, so without this the node could meet the uploads in any order.
             int sent = i;
-            // Bytes that wait to be parsed count too, so the third upload may already need the room.
-            await(() -> inFlightBytes() >= sent * 4e6 || (sent == 3 && refusals() > 0));
+            await(() -> inFlightBytes() >= sent * 4e6);
             uploads.add(connect(server).send("POST /large HTTP/1.1\r\nHost: t\r\nContent-Length: 4000001\r\n\r\n")
                     .send(new byte[4_000_000]));
         }
