@@ -53,6 +53,31 @@ The figures are one node's, and the other two ended within 55 MB of it. No node 
 
 So the growth from 0.9 to 2.1 GB fits a heap that is touched as it is first used, the padding, the buffers, and about 12 B for each payment.
 
+## On the default settings
+
+Four more runs took the same load for half an hour, with no setting changed but the witness's directory. The machine's load was 45 to 135, and a node got about nine tenths of a core. The two-core nodes shared their pair of cores with each other.
+No node exited, and no answer was wrong. The heap has a fixed 1,024 MB, which G1 gives back and takes again, so the table also has the memory outside it.
+
+| Nodes; cores; shards that each leads | Payments | Resident MB after 5, 10, 20 and 30 minutes | Outside the heap | Resident tables and indexes at the end, MB | Longest wait of a write; of a read |
+|---|---|---|---|---|---|
+| 1; 1; 1 | 16.2 million | 1,496; 1,534; 1,542; 1,543 | 472; 510; 518; 519 | 113 and 50 | 11 s; 50 s |
+| 1; 2; 1 | 15.0 million | 1,366; 1,393; 1,440; 1,533 | 464; 509; 572; 563 | 113 and 46 | 10 s; 15 s |
+| 1; 2; 16 | 8.6 million | 1,659; 1,711; 1,882; 1,929 | 715; 761; 858; 905 | 182 and 41 | 10 s; 47 s |
+| 3; 1; 16 | 6.6 million | 2,004; 2,040; 2,199; 2,222 | 980; 1,016; 1,175; 1,198 | 305 and 35 | 21 s; over a minute |
+
+- A first try of the last run reached 2,662 MB in 16 minutes, because [small tables took huge pages](bugs/small-tables-take-huge-pages.md). All but the first row have that fix.
+- **With one shard, memory levels off.** Filters and indexes still add 3 B a payment until keys expire, which the other parts' swings hide.
+- **With sixteen, it slows but is not flat after half an hour.** The last ten minutes added 47 MB on the lone node, and 23, 67 and 57 MB on the three. On those, the gauges of resident tables and indexes rose by 55 MB meanwhile. Both count towards the stores' limit, which no run came near.
+- The live heap levels off. With 48 replicas, full collections left 310 to 365 MB in the first seven minutes, and 380 to 496 MB from the eleventh on. By class histograms, the growth was byte arrays and the logs' indexes.
+- On one core, such a collection came about once a minute and took 0.3 to 0.9 s. That is longer than the election timeout, so the leaders of 48 shards changed often.
+
+**The requests with no final answer were reads that got 429 at every try.** The last run had 609 of 4.6 million, so its final balances were not checked. A full thread serves payments first, and the greedy readers took about two thirds of what was left for reads.
+Two in three of the load's own reads were refused, where none was before the greedy ones came. So a read's wait had the tail of repeated chances: one in ten took 13 s, one in a hundred 28 s, and one in a thousand 45 s. Giving the greedy readers a key of their own,
+as in all but the first row, did not change that share, probably because a key's deep pipelines have a turn beside its other connections. This is [the documented overload](../docs/cluster.md#overload), and was left.
+
+A real node also kept its limits on connections. With room for 300, it closed the oldest of 900 silent ones and the idlest of 500 with a key, and served each newcomer. It closed a silent caller or a dripping head after 10 s, a dripping body after 30 s,
+and an idle connection after five minutes, also one that sent empty lines.
+
 ## Bounds
 
 A share is of the heap. "Each loop" and "each replica" multiply, so replicas are [limited by the heap](bugs/shards-outgrow-heap.md), and loops by the cores.
@@ -81,6 +106,7 @@ The last grows with faults, and not with load. Ten leaps a day come to under 1 M
 |---|---|---|
 | Filters and indexes, resident tables, write buffers, caches and views | Keys, accounts, writes | Together seven tenths of what the heap leaves. At that limit [requests get 429](../docs/storage.md#memory-limits) |
 | Resident refunds and disputes | Their history | A sixteenth of `store_memory_mb`, within the row above |
+| The unused ends of chunks | Replicas, tables | 64 KB for each part of a table of under 4 MB, and 2 MB for a larger one. No gauge counts them |
 | Spare chunks | Writes | An eighth of `store_memory_mb` |
 | A log's buffer for one write | Replicas | One and a half times its largest write: 1.6 MB each in a run with 256 shards |
 | Sockets' buffers | Connections, peers | Counted with the callers' eighth and the peers' 128 MB |

@@ -17,3 +17,22 @@ Reviewers found both looser than 0.4.0, which also bounds the recovery from a ba
 **The test of 0.4.0 on this release.** Two more things stand in its way. Its model does not know that [a refund with no id may be refused](refund-swallowed-by-separate-refund.md), and called 605 of 8,733 refusals untrue in one run.
 And [the fixes cost CPU](../cost-of-0.5.0.md). With the clients and all nodes on four cores of a shared machine, and the default load, 0.4.0 passed its one run with a longest wait of 47 s. This release never cleared its backlog in either of two runs.
 A profile had about 13% more samples, spread over reads that are made twice and more work for each entry, and the compilers took half as much again.
+
+**Which fix costs it.** Both releases then took the default load for 90 s on four cores, with one pause and a sampling profiler. Neither kept up on that busy machine: the longest waits were 22 s for 0.4.0 and 36 s here. For the same payments and checks, the nodes took 444 s of CPU and 527 s.
+
+| Of the 83 s more | Seconds |
+|---|---|
+| [Followers confirming answers](leader-answers-from-a-wrong-row.md): reading again, mostly from disk and on a copy of the shard, and the polls and their messages | About 45 |
+| Applying and rehearsing entries, and the leader's own reads from disk | 16 |
+| The compilers | 8 |
+| Stripe's events | 5 |
+| The witness's look at its file | 4 |
+
+The test's nodes take a checkpoint after each megabyte, so most of their reads come from disk, which is the dearest case for a follower. Little of this is waste. Method handles in place of reflection for the messages' new fields were built, saved 0.4 s,
+and were dropped. Sharing copies of a shard among frames, or reading its leaps only on demand, could each save about 1% by the profile, and were not built. Only confirming fewer reads would give the cost back, and that is the fix itself.
+
+In a whole run on those cores, this release failed at its third fault: a growth had not ended after the two minutes that the test allows, and took about 160 s where 0.4.0 took 77. Each move of slots now has more steps in turn, and each of them waits in the backlog. No answer was wrong.
+The suite's short run has the same shape in both releases when it is starved. With the machine's load at 100, both passed on two cores, with restarts of about 40 s, and both failed on one.
+
+**The checkers against those of 0.4.0.** They differ only where version 5 has another rule: `refund_exists` for a refund with no id or one that Stripe has failed, 404 for a fact that names a key which was used twice, and a payment that awaits another charge being overdue.
+The last two are required as well as allowed. One gap was found and closed: a dated success for a key's second payment went unchecked until some other fact had named such a key.
