@@ -19,4 +19,4 @@ lost its fence, had lost the claim, or ran 0.4.0 and showed no fences.
 
 **What is left.** If the payer moved before the request was sent again, the second payment is on another shard, and survives (`RivalSurvivorTest.whatWasMadeAgainOnAnotherShardPaysOnce`, expected to fail). No mending can help: both were
 committed and acknowledged, and others may rest on either. Cutting the survivor's log at the first would lose all that it acknowledged afterwards. Declining the order would leave only a backup, which loses every shard's later payments, to spare
-a payment that `verify` names and that can be reversed.
+payments that can be reversed. So the mending lists each pair as a `contradiction` (`itIsListedAtLeast`). The tester showed it on real processes, with 35 of 60 keys. By the code an opening balance can be paid twice in the same way, and that is not listed.

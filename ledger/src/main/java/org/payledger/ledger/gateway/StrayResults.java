@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.model.Tracked;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
@@ -86,7 +90,24 @@ final class StrayResults {
                 return calls.clock() > endOfLife ? completedFuture(reply) : replace(own, 0);
             if (claim.time() == own.claim().time() || claim.time() > endOfLife) return completedFuture(Reply.OK);
             return calls.read(claim.shard(), new Query.FindKey(own.key(), claim.time())).thenCompose(
-                    result -> result instanceof Reply.Absent ? replace(own, claim.time()) : completedFuture(result));
+                    result -> switch (result) {
+                        case Reply.Absent _ -> replace(own, claim.time());
+                        case Reply.Found(Tracked other) -> listIfPaidTwice(own, other.recorded());
+                        default -> completedFuture(result);
+                    });
+        });
+    }
+
+    /** Both may have been acknowledged, so neither can be taken back unasked. */
+    private CompletableFuture<Reply> listIfPaidTwice(Parcel.OfClaim own, Recorded other) {
+        return calls.read(shard, new Query.FindKey(own.key(), own.claim().time())).thenCompose(reply -> {
+            if (!(reply instanceof Reply.Found(Tracked first)) || first.recorded().id().equals(other.id())
+                    || own.claim().time() - other.time() > rules.retentionMicros())
+                return completedFuture(reply);
+            Ids ids = new Ids(rules);
+            return calls.write(shard, new Command.Flag(Anomaly.Kind.CONTRADICTION, ids.format(first.recorded()),
+                    "a forced quorum brought it back after its key had paid again, as " + ids.format(other)
+                            + "; reverse or refund one of them"));
         });
     }
 

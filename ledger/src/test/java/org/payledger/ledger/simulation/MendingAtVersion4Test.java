@@ -32,7 +32,7 @@ final class MendingAtVersion4Test extends ForcedLedger {
         holdBackAPageOfAMove(RuleVersion.V0_4);
     }
 
-    /** Its survivor has missed a move, so the order finalizes. */
+    /** The order finalizes, as {@code ForcedAtVersion4Test.butOneWhoseSurvivorMissedAMoveDoes} shows. This is the mending that follows. */
     @Test
     void anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain() {
         open(RuleVersion.V0_4);

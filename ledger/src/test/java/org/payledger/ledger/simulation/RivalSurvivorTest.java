@@ -141,6 +141,18 @@ final class RivalSurvivorTest extends ForcedLedger {
     @Test
     @ExpectedToFail(value = "both were acknowledged, and both survive", withExceptions = AssertionError.class)
     void whatWasMadeAgainOnAnotherShardPaysOnce() {
+        payAgainOnAnotherShard();
+        assertThat(balance(shop)).isEqualTo(5);
+    }
+
+    @Test
+    void itIsListedAtLeast() {
+        payAgainOnAnotherShard();
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
+                .containsOnlyOnce("its key had paid again");
+    }
+
+    private void payAgainOnAnotherShard() {
         open(RuleVersion.LATEST);
         applied(key, deposit);
         Runnable forceTheRival = loseAndMend();
@@ -148,7 +160,6 @@ final class RivalSurvivorTest extends ForcedLedger {
         world.await(world.newGateway().submit(key, deposit));
         forceTheRival.run();
         mend();
-        assertThat(balance(shop)).isEqualTo(5);
     }
 
     private TransactionId loseTwice(RuleVersion version) {
@@ -179,5 +190,6 @@ final class RivalSurvivorTest extends ForcedLedger {
     private void assertPaidOnce(TransactionId paid) {
         assertThat(applied(foreignKey, deposit)).isEqualTo(paid);
         assertThat(balance(shop)).isEqualTo(5);
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("paid again");
     }
 }

@@ -3,6 +3,7 @@ package org.payledger.server.cluster;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.payledger.net.Network;
 import org.payledger.server.cluster.Question.Pong;
 
@@ -16,13 +17,16 @@ final class Elders {
     private final Network network;
     private final Maps maps;
     private final long timeoutMillis;
+    /** A removed node that has been forced may ping no node that runs. */
+    private final BiConsumer<Integer, Long> fetchIfLater;
     private final Set<Integer> asked = new HashSet<>();
     /** Those that have answered since the last round began. */
     private final Set<Integer> answered = new HashSet<>();
     /** How many present nodes the last round went past or to. It doubles while none of them answers. */
     private int reach;
 
-    Elders(Network network, Maps maps, long timeoutMillis) {
+    Elders(Network network, Maps maps, long timeoutMillis, BiConsumer<Integer, Long> fetchIfLater) {
+        this.fetchIfLater = fetchIfLater;
         this.network = network;
         this.maps = maps;
         this.timeoutMillis = timeoutMillis;
@@ -52,6 +56,7 @@ final class Elders {
             asked.remove(node);
             if (failure != null) return;
             answered.add(node);
+            fetchIfLater.accept(node, pong.mapVersion());
             if (pong.mapVersion() < maps.current().version())
                 new Question.Offer(maps.current()).ask(network, node, timeoutMillis, Pong.class);
         });

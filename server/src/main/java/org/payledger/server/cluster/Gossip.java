@@ -70,7 +70,7 @@ public final class Gossip {
         this.maps = maps;
         this.clock = clock;
         this.loop = loop;
-        elders = new Elders(network, maps, TIMEOUT_MILLIS);
+        elders = new Elders(network, maps, TIMEOUT_MILLIS, this::fetchIfLater);
         warmth = new Warmth(() -> NANOSECONDS.toMillis(loop.nanoTime()), compilingMillis);
         heardNanos = loop.nanoTime() - IN_TOUCH_NANOS;
     }

@@ -3,10 +3,12 @@ package org.payledger.tools.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.server.cluster.Member;
+import org.payledger.server.host.ShardHost;
 import org.payledger.tools.chaos.history.Operation.OpenAccount;
 import org.payledger.tools.chaos.history.Operation.Transfer;
 import org.payledger.tools.chaos.history.Reply;
@@ -116,6 +118,27 @@ final class UnknownSurvivorTest {
             script.awaitWell();
             assertThat(script.cluster.map().member(2).state()).isEqualTo(Member.State.REMOVED);
             assertKept(script, paid);
+        }
+    }
+
+    /** Node 5 is not among those that node 2 pings, and its own map has node 2 as removed. */
+    @Test
+    void theOnlyOtherNodeHearsThatAReplacedOneWasForced() {
+        try (var script = new Script(1)) {
+            script.kill(2);
+            script.add(0, 3, 2);
+            script.awaitWell();
+            IntStream.range(4, 7).forEach(id -> script.add(0, id, null));
+            script.awaitWell();
+            script.change(0, map -> map.withShards(2));
+            script.awaitWell();
+            script.kill(0, 1, 3, 4, 6);
+            script.forceWithMap(5, 1);
+            script.start(2);
+            script.forceWithMap(2, 0);
+            script.runFor(20);
+            assertThat(script.node(5).map().holdersOf(0)).contains(2);
+            assertThat(script.node(5).hosts()).noneMatch(ShardHost::isUnsound);
         }
     }
 
