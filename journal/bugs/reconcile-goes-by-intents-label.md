@@ -14,5 +14,6 @@ A charge that holds money is never taken from the payment that its row names, be
 
 **Tests.** `ReconcileTest.theRowsOfABouncedDebitMayBearTheLabelOfItsIntentsNextPayment` and `aRowWithNoLabelIsPlacedByItsSource`.
 
-**Cost.** A row with a source is spilled twice, and each of Stripe's facts once or twice more. A row that names another payment costs one timeline. Only the period's facts are known, so such a row
-is still a mismatch if its fact came after `--to`.
+**Cost.** A row with a source is spilled twice, and each of Stripe's facts once or twice more. A row that names another payment costs one timeline. The feed is read for `--lateness` more on both sides.
+
+**A gap in the fix.** At first only the period's own facts placed rows, so a row at an edge was not excused. The tester of that fix, a model, found it.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ final class Reconciliation {
     private final int partitions;
     private final Instant from;
     private final Instant end;
+    /** The period with its lateness on both sides. */
+    private final Instant earliest;
+    private final Instant latest;
     private final boolean wholeLedger;
     private final Judge judge;
     private final Consumer<Difference> found;
@@ -70,6 +74,8 @@ final class Reconciliation {
         Instant now = snapshot.asOf().plus(1, ChronoUnit.MICROS);
         this.from = from == null || from.isBefore(Instant.EPOCH) ? Instant.EPOCH : from.isAfter(now) ? now : from;
         end = to == null || to.isAfter(now) ? now : to;
+        earliest = Collections.max(List.of(Instant.EPOCH, this.from.minus(scope.lateness)));
+        latest = Collections.min(List.of(now, end.plus(scope.lateness)));
         wholeLedger = from == null && to == null;
         judge = new Judge(Clue.micros(this.from), end.equals(to) ? Clue.micros(end) : Judge.NO_END,
                 scope.lateness.toNanos() / 1_000);
@@ -90,10 +96,15 @@ final class Reconciliation {
                         row -> found
                                 .accept(Difference.unknown(row.payment().isEmpty() ? row.of("(none named)") : row)))) {
             var sides = new Workers(2);
-            sides.run(() -> readFeed(clue -> {
-                spill.add(clue);
-                if (clue instanceof Clue.Learned fact) attribution.add(fact);
-            }));
+            sides.run(() -> {
+                Consumer<Clue> sources = clue -> {
+                    if (clue instanceof Clue.Learned fact) attribution.add(fact);
+                };
+                readFeed(from, end, sources.andThen(spill::add));
+                // A row at an edge may have its fact beyond that.
+                readFeed(earliest, from, sources);
+                readFeed(end, latest, sources);
+            });
             for (int number = 0; number < files.size(); number++) {
                 try (var report = new Report(files.get(number), number)) {
                     readReport(report, keys, attribution);
@@ -127,7 +138,8 @@ final class Reconciliation {
         byKey.awaitAll();
     }
 
-    private void readFeed(Consumer<Clue> clues) {
+    private void readFeed(Instant from, Instant end, Consumer<Clue> clues) {
+        if (!from.isBefore(end)) return;
         var readers = new Workers(FEED_READERS);
         int slices = Math.ceilDiv(SLICES, partitions);
         for (int next = 0; next < partitions; next++) {

@@ -239,9 +239,11 @@ class ReconcileTest {
 
     @Test
     void aRowWithNoLabelIsPlacedByItsSource() throws IOException, InterruptedException {
+        Instant edge = now();
         stripe("charge.succeeded",
                 "'id':'ch_#','amount':10000,'captured':true,'amount_captured':10000,'status':'succeeded'");
         assertThat(since(start, "charge,ch_#,100.00,nok,")).isEqualTo("0");
+        assertThat(until(edge, "charge,ch_#,100.00,nok,")).startsWith("0; excused charge");
         assertThat(since(start, "charge,ch_#,100.00,nok,pay_mistyped")).startsWith("4; missing_in_ledger charge");
         assertThat(since(start, "charge,ch_#,90.00,nok,")).isEqualTo("4; differs charge");
         assertThat(since(start, "charge,other,100.00,nok,")).startsWith("4; missing_in_ledger charge");
