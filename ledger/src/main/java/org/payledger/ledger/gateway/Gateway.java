@@ -2,6 +2,7 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,7 @@ public final class Gateway {
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
 
     private static final int REGISTERS_SHARD = 0;
-    private static final int FIRST_VERSION_THAT_WITHDRAWS_BY_KEY = 5;
+    private static final int VERSION_5 = 5;
 
     final LedgerRules rules;
     final Calls calls;
@@ -49,6 +50,7 @@ public final class Gateway {
     final Notices notices;
 
     private final IntSupplier switchedOn;
+    private final BitSet atVersion5 = new BitSet();
     private final Ids ids;
     private final LostIds lostIds;
     private final BalanceReads reads;
@@ -107,6 +109,20 @@ public final class Gateway {
     /** The cluster's version as far as this node has heard. */
     public int clusterVersion() {
         return switchedOn.getAsInt();
+    }
+
+    /** Whether {@link #hasReachedVersion5} has said so. */
+    public boolean isKnownAtVersion5(int shard) {
+        return atVersion5.get(shard);
+    }
+
+    /** A shard's leader may hear of a new cluster version later than this node, and logs by the old rules until then. */
+    public CompletableFuture<Boolean> hasReachedVersion5(int shard) {
+        if (clusterVersion() < VERSION_5) return completedFuture(false);
+        return hasShard(shard).thenCompose(exists -> exists ? status(shard).thenApply(status -> {
+            if (status.version() != null) atVersion5.set(shard);
+            return status.version() != null;
+        }) : completedFuture(true));
     }
 
     public int shards() {
@@ -187,7 +203,7 @@ public final class Gateway {
 
     /** The same for a notice that was listed since its key had no payment. It does nothing before cluster version 5. */
     public CompletableFuture<Void> withdrawUnmatched(String key, String detail) {
-        return clusterVersion() < FIRST_VERSION_THAT_WITHDRAWS_BY_KEY
+        return clusterVersion() < VERSION_5
                 ? CompletableFuture.allOf()
                 : notices.withdrawUnmatched(key, detail).thenRun(() -> {});
     }

@@ -127,6 +127,12 @@ public final class Header {
         return ruleVersion.atLeast(version);
     }
 
+    /** Null before version 5, since release 0.4.0 must be able to read a reply. */
+    @Nullable
+    Integer statedVersion() {
+        return follows(RuleVersion.V0_5) ? ruleVersion.number() : null;
+    }
+
     long openAnomalies(Anomaly.Kind kind) {
         return kind.ordinal() < openAnomalies.size() ? openAnomalies.get(kind.ordinal()) : 0;
     }

@@ -288,7 +288,7 @@ public final class Shard {
 
     public ShardStatus status() {
         return new ShardStatus(header.clock, journal.lastPosition(), header.totals.list(), header.openAnomalies(),
-                header.parkedKeys, territory.shardsKnown(), backfill.recordsLeft());
+                header.parkedKeys, territory.shardsKnown(), backfill.recordsLeft(), header.statedVersion());
     }
 
     /**

@@ -132,7 +132,10 @@ final class Naming {
 
     private boolean rename(PaymentName first, PaymentName name, String payment) {
         if (madeBy(name, file.payment) || (!payment.isEmpty() && payment.equals(file.payment))) return true;
-        if (isCorrected(name, payment)) return true;
+        if (isCorrected(name, payment)) {
+            if (!file.payment.isEmpty()) file.moves = file.moves.leaving(name);
+            return true;
+        }
         if (payment.isEmpty()) return contradict(first, name, "");
         if (!file.payment.isEmpty()) {
             Tracked named = find(file.payment).isPresent() ? null : find(payment).orElse(null);
@@ -159,7 +162,12 @@ final class Naming {
     private boolean isCorrected(PaymentName name, String payment) {
         boolean mistyped = !name.byKey() && payment.isEmpty();
         if (file.payment.isEmpty()) return mistyped && file.isMistyped();
-        return mistyped || (file.moves.former().contains(name) && find(payment).isEmpty());
+        return mistyped || (file.moves.former().contains(name) && find(payment).isEmpty()) || isRefusedKey(name);
+    }
+
+    private boolean isRefusedKey(PaymentName name) {
+        return name.byKey() && ledger.call(gateway -> gateway.findByKey(name.text())).join()
+                .orElse(null) instanceof Outcome.Refused;
     }
 
     private void moveTo(PaymentName name, String payment) {

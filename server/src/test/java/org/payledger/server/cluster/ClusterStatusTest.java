@@ -56,8 +56,8 @@ class ClusterStatusTest {
 
     @Test
     void soIsWaitingForALongBackfill() {
-        List<ShardStatus> shards = List.of(new ShardStatus(0, 0, List.of(), List.of(1L, 2L), 0, 1, 700_000L),
-                new ShardStatus(0, 0, List.of(), List.of(4L), 0, 1, null));
+        List<ShardStatus> shards = List.of(new ShardStatus(0, 0, List.of(), List.of(1L, 2L), 0, 1, 700_000L, 5),
+                new ShardStatus(0, 0, List.of(), List.of(4L), 0, 1, null, 5));
         ClusterStatus status = ClusterStatus.of(Clusters.founded(1, 0, 1, 1), LEADER, 0, List.of(LEADER), shards);
         assertThat(status.toDo()).singleElement().asString().contains("700000 more records");
         assertThat(status.openExceptions()).isEqualTo(7);

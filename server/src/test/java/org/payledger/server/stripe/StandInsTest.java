@@ -45,6 +45,31 @@ class StandInsTest extends StripeScript {
     }
 
     @Test
+    void orUnderItsNoticesIdAndThenItsLabel() {
+        assertThat(ask("first", report(Map.of("payledger_refund", "own")))).isEqualTo(201);
+        assertThat(ask("again", "own")).isEqualTo(503);
+        expect("succeeded 6000");
+    }
+
+    @Test
+    void itIsHeldBackUntilItsShardHasHeardOfTheNewVersionToo() {
+        ask("first", "");
+        String refund = report(Map.of());
+        rig.ledger.announce(RuleVersion.LATEST.number());
+        assertThat(ask("again", refund)).isEqualTo(503);
+        expect("succeeded 6000");
+    }
+
+    @Test
+    void oneThatHasFailedIsRefusedForGoodAtOnce() {
+        ask("first", "");
+        var refund = sale.refund(4_000);
+        sale.finish(refund, false);
+        rig.push();
+        assertThat(ask("again", refund.getId())).isEqualTo(422);
+    }
+
+    @Test
     void itIsAcceptedOnceASecondNoticeShowsThatThereAreTwo() {
         ask("first", "");
         String refund = report(Map.of());

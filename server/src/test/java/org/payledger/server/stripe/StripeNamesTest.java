@@ -224,6 +224,30 @@ class StripeNamesTest extends StripeScript {
     }
 
     @Test
+    void norDoesTheCancellationOfAnIntentThatStillBearsTheMistake() {
+        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).submitDebit();
+        List<Event> mistyped = rig.account.take();
+        relabel(sale, "payledger_payment", id);
+        rig.send(mistyped);
+        sale.bounce().cancel();
+        rig.push();
+        expect("failed 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesAKeyThatWasRefused(boolean inOrder) {
+        assertThat(rig.node.keyed("/v1/payments", "refused",
+                "{'customer':'c-k','merchant':'k','amount':10000,'fee':0,'currency':'USD'}").status()).isEqualTo(402);
+        Sale sale = rig.sale("refused", 10_000).pay();
+        List<Event> refused = rig.account.take();
+        if (inOrder) rig.send(refused);
+        relabel(sale, "payledger_payment", id);
+        rig.send(refused);
+        expect("succeeded 10000");
+    }
+
+    @Test
     void aKeyThatWasCorrectedIsListedOnce() {
         Sale sale = rig.sale("first", 10_000).pay();
         List<Event> mistyped = rig.account.take();
