@@ -9,7 +9,7 @@
 **Fix.** From cluster version 5, a request for a refund that the payment's charge has reported is refused if it would move money. If there really are two refunds, the second notice moves it.
 
 At version 4 a node of 0.5.0 looks at the payment first, and answers such a request with 503 (`StandIns`). That needs no new rule. A notice that comes between the look and the request is harmless, since the request
-was then sent before it, and version 5 accepts that too. A node that still runs 0.4.0 has the old fault, also for a retry.
+was then sent before it, and version 5 accepts that too. A node that still runs 0.4.0 has the old fault, also for a retry (`norCanItAtVersion4`, which is expected to fail).
 A tester showed that the first build missed a label that is asked for after its notice's id, and held back the id of a failed refund. It also stopped looking when the node heard of version 5, which the payment's
 shard may do later. Each gateway now looks until that shard's status says so.
 

@@ -107,6 +107,14 @@ final class NoticeOrderTest {
         assertThat(ledger.balance("shop")).isEqualTo(200);
     }
 
+    /** A node of release 0.4.0 passes the request on, where a later one holds it back. */
+    @Test
+    @ExpectedToFail(value = "the shard's refusal is a rule of version 5", withExceptions = AssertionError.class)
+    void norCanItAtVersion4() {
+        assertThat(after(RuleVersion.V0_4, "ask amount=400; refund amount=400; ask id=x amount=400").balance("shop"))
+                .isEqualTo(600);
+    }
+
     /** In the one other order, the notice has stood in already, and the request with its id is refused. */
     @Test
     void theNoticeOfARequestWithAnIdStandsInForNoOther() {

@@ -57,7 +57,8 @@ final class StandIns {
         if (!(order instanceof Order.Refund refund && mayConcern(gateway, order))) return completedFuture(true);
         return gateway.hasReachedVersion5(refund.payment().shard())
                 .thenCompose(reached -> reached ? completedFuture(false) : wouldPayAgain(gateway, refund))
-                .thenCompose(again -> again ? gateway.findByKey(key).thenApply(Optional::isPresent) : completedFuture(true))
+                .thenCompose(
+                        again -> again ? gateway.findByKey(key).thenApply(Optional::isPresent) : completedFuture(true))
                 .thenApply(allowed -> {
                     if (!allowed) throw Problem.unavailable(HELD_BACK);
                     return true;
@@ -67,7 +68,9 @@ final class StandIns {
     private static CompletableFuture<Boolean> wouldPayAgain(Gateway gateway, Order.Refund refund) {
         return gateway.find(refund.payment()).thenCompose(found -> {
             var look = new StandIns(gateway, refund, found.map(Tracked::view).orElse(PaymentView.NONE));
-            return look.alike.stream().anyMatch(Line::reported) ? look.judgeAfterTimeline(null) : completedFuture(false);
+            return look.alike.stream().anyMatch(Line::reported)
+                    ? look.judgeAfterTimeline(null)
+                    : completedFuture(false);
         });
     }
 

@@ -28,7 +28,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
-            if (sighting.endsIntentThatLeft(file)) return follow(sighting.withoutCharge());
+            if (sighting.endsIntentThatLeft(file, ledger.gateway().ids())) return follow(sighting.withoutCharge());
             agrees &= new Naming(ledger, file).heedCancellation(sighting);
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.model.Ids;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -59,12 +60,18 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
      * Whether it is the failure of an intent that has been given to another payment since that charge was declined. A
      * cancellation may overtake the news that a debit has bounced.
      */
-    boolean endsIntentThatLeft(ChargeFile file) {
+    boolean endsIntentThatLeft(ChargeFile file, Ids ids) {
         return endsIntent() && name != null && file.name != null && !name.equals(file.name)
-                && (name.byKey() || !file.moves.former().contains(name))
+                && !isMistake(name, file, ids)
                 && (isCancellation()
                         ? file.state.declined() || file.state.stage() == ChargeState.Stage.PROCESSING
                         : file.state.declined() && !file.moves.byCancellation());
+    }
+
+    /** An intent may still bear an id that has been corrected on its charge. A debit ends with its intent in any case. */
+    private static boolean isMistake(PaymentName name, ChargeFile file, Ids ids) {
+        return !name.byKey() && (file.moves.former().contains(name)
+                || (file.state.stage() != ChargeState.Stage.AUTHORIZED && ids.parse(Ids.PAYMENT, name.text()) == null));
     }
 
     /** Whether it is that of an intent which has made a charge. */

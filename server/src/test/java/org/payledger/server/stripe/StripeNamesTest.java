@@ -225,13 +225,18 @@ class StripeNamesTest extends StripeScript {
 
     @Test
     void norDoesTheCancellationOfAnIntentThatStillBearsTheMistake() {
-        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).submitDebit();
-        List<Event> mistyped = rig.account.take();
-        relabel(sale, "payledger_payment", id);
-        rig.send(mistyped);
-        sale.bounce().cancel();
-        rig.push();
-        expect("failed 0");
+        for (int seed = 0; seed < 24; seed++) {
+            String key = "order-" + seed;
+            Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).submitDebit();
+            sale.charge.setMetadata(Map.of("payledger_payment", rig.pay(key, 10_000)));
+            rig.account.emit("charge.updated", sale.charge);
+            sale.bounce().cancel();
+            List<Event> events = rig.account.take();
+            Collections.shuffle(events, new Random(seed));
+            rig.send(events);
+            assertThat(rig.state(key)).as("seed %d", seed).isEqualTo("failed 0");
+            assertThat(rig.exceptions()).as("seed %d", seed).isEmpty();
+        }
     }
 
     @ParameterizedTest
