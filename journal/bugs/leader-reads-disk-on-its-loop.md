@@ -13,5 +13,5 @@ cured little: what matters is the layers that the shard's reader has taken up, w
 
 **Cost.** The few entries that are in flight at a flush name their rows twice.
 
-**What stays.** A row that cannot be foreseen is still read on the loop, which costs one read of the disk. A node with one core also stops for each [full collection](../collector.md#choice): for 0.2 to 0.9 s, about
+**What stays.** A row that cannot be foreseen is still read on the loop, which costs one read of the disk. None of 40 further seeds did that, just before 0.5.0. A node with one core also stops for each [full collection](../collector.md#choice): for 0.2 to 0.9 s, about
 every 10 s, under [full load beside greedy callers](../memory-bounds.md) on a busy machine. Both end by themselves, and cost at most an election.

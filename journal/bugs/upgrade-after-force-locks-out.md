@@ -10,6 +10,7 @@
 
 **Fix.** Root is turned off as after any survivor. A node that then reads a table with no working admin key makes one, writes its secret to a private file in its own directory, and only then adds it
 (`KeyReview.keepAdmin`). The first key that is added wins. The log and the 401 name the file. Whoever can read it can read the cluster's secret beside it, so it grants nothing new.
+The tester of this fix, a model, read that a node would also make one while the nodes get a new root key in turn. It now does so only if shard 0 has been forced (`noNodeMakesAKeyUnlessAQuorumWasForced`).
 
 **What was not chosen.** The survivor could hand the printed key over once it is upgraded, but another node may review first, and 0.4.0's command prints none. A key derived from the cluster's secret and the count of forced
 quorums would be the same for rival survivors, so a revoked one could return.

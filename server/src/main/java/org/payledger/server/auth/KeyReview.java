@@ -119,12 +119,18 @@ public final class KeyReview {
             offered = null;
             return completedFuture(true);
         }
+        // With no loss, other nodes have been given a root key that this one has yet to get.
+        return gateway.forcedQuorums(0).thenCompose(forced -> forced == 0 ? completedFuture(true) : offerKey());
+    }
+
+    private CompletableFuture<Boolean> offerKey() {
         CompletableFuture<ApiKey> made = offered == null ? cluster.leaveRescueKey() : completedFuture(offered);
         return made.thenComposeAsync(key -> {
             offered = key;
-            return edits.apply(0, table -> table.rescuedBy(key, root)).thenAccept(written -> {
+            return edits.apply(0, table -> table.rescuedBy(key, root)).thenApply(written -> {
                 offered = null;
                 LOG.warn("A forced quorum left no admin key that worked{}", hint(KeyTable.of(written)));
+                return true;
             });
         }, loop);
     }

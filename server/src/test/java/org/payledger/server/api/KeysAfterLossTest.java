@@ -202,6 +202,23 @@ class KeysAfterLossTest {
         onlyTheKeyThatANodeLeavesWorks(ROOT_KEY, admin);
     }
 
+    /** The nodes get a new root key one at a time, and it is the only admin key. */
+    @Test
+    void noNodeMakesAKeyUnlessAQuorumWasForced() throws InterruptedException {
+        String admin = anAdminKeyMadeOn(survivor);
+        String next = Secrets.newApiKey();
+        try (TestNode old = new TestNode(ledger, survivor);
+                TestNode changed = new TestNode(ledger, lost, new Routes(), next)) {
+            assertThat(old.call("DELETE", "/v1/api_keys/" + ROOT_ID, "", bearer(admin)).status()).isEqualTo(200);
+            assertThat(changed.call("DELETE", "/v1/api_keys/" + ApiKey.idOf(Secrets.hash(admin)), "", bearer(next))
+                    .status())
+                    .isEqualTo(200);
+            // The revocation has taken two of the old node's polls, and this is a third.
+            Thread.sleep(1100);
+            assertThat(ledger.keysLeft()).isEmpty();
+        }
+    }
+
     @Test
     void orIfOnlyAnotherShardKnew() throws InterruptedException {
         String admin = anAdminKeyMadeOn(lost);
