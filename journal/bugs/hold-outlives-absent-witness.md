@@ -16,7 +16,7 @@ cut off. So to those two the outage is a full stop. When the third returns, the 
 
 **Fix.** A replica that applies an entry notices if it saw more time pass before it than the log says (`Outages`). It then tells its shard, in a command, how much has really passed since the entry before. From cluster version 5 the shard counts
 that much of the leap as seen (`Witnessed`), and the sweep ends the holds that lived through it so much sooner. The leap itself stays, since the index of holds is ordered by it. The word is a lower bound, so repeating it adds nothing. It is taken only for a leap of up to a minute,
-as a leader's stopwatch is, and not if the shard's time has run slow since that entry.
+as a leader's stopwatch is, and not if the shard's time has been ahead of its date since that entry. That includes one clock that is behind while the witness is away.
 
 At first a replica counted from when it had applied the entry, so one that was already behind said nothing. The tester of the fix, a model, saw that. It now counts from when the entry was written, as far as it knows
 (`LedgerTimeTest.soDoesOneWhoseWitnessWasBehindBeforeTheOutage`).

@@ -137,7 +137,7 @@ final class Leaps {
 
     /** How much of the time that the log did not see may really have passed since a time, beyond what the date shows. */
     long unseenSince(long time) {
-        long hidden = latestDate() < header.clock ? steps.microsSince(time, microsSince(time)) : 0;
+        long hidden = slowing.ranAfter(time) ? steps.microsSince(time, microsSince(time)) : 0;
         return Math.max(hidden, witnessed.microsSince(time));
     }
 

@@ -65,6 +65,46 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
+    void norAfterAStopThatIsLongerThanTheClocksAreBehind() {
+        setDates(-15 * SECOND);
+        Holds holds = new Holds();
+        stop(40 * SECOND, -15 * SECOND);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @Test
+    void norOnceSlowTimeHasCaughtUp() {
+        setDates(-50 * SECOND);
+        Order late = captureOf(1030);
+        Order timely = captureOf(1050);
+        stop(40 * SECOND, -50 * SECOND);
+        for (int step = 0; step < 100; step++) {
+            world.pass(10 * SECOND);
+            world.await(gateway.tick(0));
+        }
+        assertThatThrownBy(() -> submit(late)).isInstanceOf(Unavailable.class);
+        applied(timely);
+    }
+
+    @Test
+    @ExpectedToFail(value = "this looks exactly like a short stop in which the clocks are put right", withExceptions = AssertionError.class)
+    void norAfterOneThatIsJustAsLong() {
+        setDates(-40 * SECOND);
+        Holds holds = new Holds();
+        stop(40 * SECOND, -40 * SECOND);
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @Test
+    @ExpectedToFail(value = "this looks exactly like a jump of the other shard's clocks", withExceptions = AssertionError.class)
+    void norIfTheyGoBackByTheLengthOfAStopThatAnotherShardSaw() {
+        Holds holds = new Holds();
+        IntStream.range(0, 4).forEach(shard -> world.setDate(shard, -40 * SECOND));
+        passWithoutShard0();
+        holds.assertOnlyTheLongOneIsCaptured();
+    }
+
+    @Test
     void norIfTheClocksGoBackAfterTheStop() {
         Holds holds = new Holds();
         stop(40 * SECOND, 0);

@@ -18,6 +18,14 @@ final class SimulationTest {
                 .as("seeds in which a loop waited for its disk").isLessThanOrEqualTo(results.size() / 4);
     }
 
+    /** The first two once captured a hold late, and the others once refused a capture for ever. */
+    @Test
+    void alsoAmidJumpsOfAllClocks() {
+        List<Run.Result> results = LongStream.of(9_144_435, 9_209_136, 11_700_729, 11_705_721).parallel()
+                .mapToObj(Run::of).toList();
+        assertThat(results).allSatisfy(result -> assertThat(result.attempts()).isPositive());
+    }
+
     @Test
     void aSeedReplaysExactly() {
         List<Run.Result> results = LongStream.of(4, 5, 4, 5).parallel().mapToObj(Run::of).toList();
