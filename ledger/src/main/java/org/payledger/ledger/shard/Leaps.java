@@ -137,7 +137,8 @@ final class Leaps {
 
     /** How much of the time that the log did not see may really have passed since a time, beyond what the date shows. */
     long unseenSince(long time) {
-        long hidden = slowing.ranAfter(time) ? steps.microsSince(time, microsSince(time)) : 0;
+        // The entry that placed a hold began a little before it, and may be the last before a stop.
+        long hidden = slowing.ranAfter(time - TOLERANCE_MICROS) ? steps.microsSince(time, microsSince(time)) : 0;
         return Math.max(hidden, witnessed.microsSince(time));
     }
 

@@ -68,7 +68,10 @@ final class HiddenStopsTest extends LedgerScript {
     void norAfterAStopThatIsLongerThanTheClocksAreBehind() {
         setDates(-15 * SECOND);
         Holds holds = new Holds();
+        Order lastBeforeTheStop = captureOf(39);
         stop(40 * SECOND, -15 * SECOND);
+        assertThatThrownBy(() -> submit(lastBeforeTheStop)).isInstanceOf(Unavailable.class);
+        applied(new Order.Release(((Order.Capture) lastBeforeTheStop).hold()));
         holds.assertOnlyTheLongOneIsCaptured();
     }
 
