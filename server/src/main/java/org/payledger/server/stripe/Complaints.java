@@ -5,6 +5,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Fact;
@@ -57,7 +58,7 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     List<String> of(ChargeFile file) {
         boolean described = !file.state.currency().isEmpty();
         List<String> complaints = new ArrayList<>(file.notes.returned().stream()
-                .map(turn -> returns(turn).getFirst()).toList());
+                .map(turn -> returned(turn.refund(), turn.returns())).toList());
         if (file.name == null && described && ignoreUnnamed) return List.of();
         if (file.name == null && file.state.holdsMoney()) complaints.add(UNNAMED);
         if (file.name != null && file.lacksRefundsInAll()) {
@@ -81,7 +82,8 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
     static List<String> disproved(ChargeFile file) {
         if (file.name == null) return List.of();
         List<String> complaints = new ArrayList<>(List.of(UNNAMED));
-        file.notes.turns().forEach(turn -> complaints.addAll(returns(turn)));
+        file.notes.turns().forEach(turn -> IntStream.rangeClosed(1, Math.max(1, turn.returns()))
+                .forEach(times -> complaints.add(returned(turn.refund(), times))));
         file.notes.totals().forEach(total -> complaints.add(lacking(file, total.amount())));
         if (file.state.refunded() > 0) complaints.add(lacking(file, file.state.refunded()));
         file.notes.totalsAfterAFailure().forEach(total -> complaints.add(unexplained(file, total)));
@@ -89,12 +91,9 @@ record Complaints(boolean ignoreUnnamed, Supplier<List<Fact>> requests, boolean 
         return complaints;
     }
 
-    /** Each return is a matter of its own, so that a closed one hides no other. The latest is first. */
-    private static List<String> returns(RefundNotes.Turn turn) {
-        return Stream
-                .concat(turn.returns().stream().filter(time -> time != RefundNotes.Turn.UNDATED)
-                        .map(time -> ", since " + instant(time)), Stream.of(""))
-                .map(since -> RETURNED + turn.refund() + " has come back, and needs action" + since).toList();
+    /** Each return is a matter of its own, so that a closed one hides no other. */
+    private static String returned(String refund, int times) {
+        return RETURNED + refund + " has come back" + (times > 1 ? " " + times + " times" : "") + ", and needs action";
     }
 
     private static Instant instant(long micros) {

@@ -34,13 +34,11 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     /**
      * How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again.
      *
-     * @param returns the latest times at which it is known to have come back, the latest first
+     * @param dated the times of the events that have shown it change from a success to a return
+     * @param seen how often its latest state has become a return, which is all that thin events show
      */
-    record Turn(String refund, long time, Way way, List<Long> returns) {
-        /** Stands for a return whose time is not known. */
-        static final long UNDATED = 0;
-
-        private static final int MAX_RETURNS = 8;
+    record Turn(String refund, long time, Way way, List<Long> dated, int seen) {
+        private static final int MAX_DATES = 8;
         private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
                 .thenComparingLong(Turn::time).thenComparing(Turn::way);
 
@@ -58,19 +56,22 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                 case "requires_action" -> hadLeft ? Way.RETURNED : null;
                 default -> null;
             };
-            return way == null
-                    ? null
-                    : new Turn(Envelope.idOf(refund), event.time(), way,
-                            way == Way.RETURNED ? List.of(hadSucceeded ? event.time() : UNDATED) : List.of());
+            if (way == null) return null;
+            boolean back = way == Way.RETURNED;
+            return new Turn(Envelope.idOf(refund), event.time(), way,
+                    back && hadSucceeded ? List.of(event.time()) : List.of(), back ? 1 : 0);
         }
 
-        /** A thin event shows no change of status, but a return that follows an earlier one's end is new all the same. */
+        /** How often it is known to have come back. */
+        int returns() {
+            return Math.max(dated.size(), seen);
+        }
+
         private Turn join(Turn news) {
             Turn later = ORDER.compare(this, news) >= 0 ? this : news;
-            boolean again = way == Way.SUCCEEDED && !returns.isEmpty() && later.way == Way.RETURNED;
             return new Turn(refund, later.time, later.way,
-                    Stream.concat(returns.stream(), again ? Stream.of(news.time) : news.returns.stream()).distinct()
-                            .sorted(Comparator.reverseOrder()).limit(MAX_RETURNS).toList());
+                    Stream.concat(dated.stream(), news.dated.stream()).distinct().limit(MAX_DATES).toList(),
+                    way != Way.RETURNED && later.way == Way.RETURNED ? returns() + 1 : seen);
         }
     }
 

@@ -366,6 +366,28 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
+    void oneReturnStaysClosedThoughALaterUpdateOvertookIt() {
+        var refund = sale().pay().refund(3_000);
+        refund.setFailureBalanceTransaction("txn_back");
+        for (int turn = 0; turn < 2; turn++) {
+            rig.account.second++;
+            refund.setStatus("succeeded");
+            rig.account.emit("refund.updated", refund);
+            rig.push();
+            rig.account.second++;
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            List<Event> late = rig.account.take();
+            rig.account.second++;
+            rig.account.emit("refund.updated", refund);
+            rig.push();
+            closeFirstException();
+            rig.send(late);
+            expect("succeeded 7000");
+        }
+    }
+
+    @Test
     void soIsOneThatOnlyThinEventsTellOf() {
         var refund = sale().pay().refund(3_000);
         rig.push();
