@@ -43,6 +43,31 @@ A seed of the mending is nine stories, one of each kind. A run ended at its firs
 
 We did not remove the fixes in the command itself, the comparison of journals before a copy, or the operator's map.
 
+## The later fixes
+
+We did the same with 14 later fixes at 93460a6f. **A scripted test finds every one, and the seeds find one.** The stories are those of the suite, with 150 to 300 seeds of each kind, and a dash marks a fix that lies outside them.
+The whole nodes are 200 seeds that force a quorum with loss. We noted in which of those the fix has a say, and ran only such seeds again without it.
+
+| Removed | Scripted test | Stories | Whole-node seeds that reach it | Of those, found |
+|---|---|---|---|---|
+| The check of a survivor's last entries | `ForcedTailTest` | None | 1 | None |
+| That check cuts only on proof | `ForcedTailTest` | None | 0 | |
+| It waits for no shard that never started | `ForcedMapTest` | - | 0 | |
+| At version 4, an order needs every node | `ForcedAtVersion4Test` | - | 1 | None |
+| A silent node makes it finalize | `ForcedAtVersion4Test` | - | 0 | |
+| So does a missed move | `ForcedAtVersion4Test` | - | 0 | |
+| A mending waits for every shard's password | `MendingAtVersion4Test` | None | 0 | |
+| An empty node does not vouch | `ForcedMapTest` | - | 0 | |
+| A new shard's founders must answer | `ForcedMapTest`, `VouchersTest` | - | 1 | None |
+| Empty nodes will do once all answer | `ForcedMapTest` | - | 0 | |
+| A shard walks its results after a rival | `RivalSurvivorTest` | The 1st, of the kind written for it | 150 | None of the 21 that we ran |
+| A rebuilt claim is seen on its new owner | Three chosen seeds | None of the others | 1 | None |
+| A claim is kept under an unknown slot | `MendingTest` | None | 23 | None of the 8 that we ran |
+| A second lost opening is looked for | `MendingTest` | None | 0 | |
+
+Eight of these are never reached by whole nodes, whose survivors have seldom missed a growth and never have a rival. We did not remove the listing of a rival's second payments, or the fetch of a forced elder's map,
+which came later. `VerifyBesideALossTest` finds the removal of the fix to `verify`, which no seed runs.
+
 ## Why the seeds miss so many
 
 - After a loss they judge only the end. A wrong balance or a false refusal during the mending passes.
