@@ -32,6 +32,7 @@ The test's nodes take a checkpoint after each megabyte, so most of their reads c
 and were dropped. Sharing copies of a shard among frames, or reading its leaps only on demand, could each save about 1% by the profile, and were not built. Only confirming fewer reads would give the cost back, and that is the fix itself.
 
 In a whole run on those cores, this release failed at its third fault: a growth had not ended after the two minutes that the test allows, and took about 160 s where 0.4.0 took 77. Each move of slots now has more steps in turn, and each of them waits in the backlog. No answer was wrong.
+0.4.0 got further, but had not finished when its run was cut off after 13 minutes.
 The suite's short run has the same shape in both releases when it is starved. With the machine's load at 100, both passed on two cores, with restarts of about 40 s, and both failed on one.
 
 **The checkers against those of 0.4.0.** They differ only where version 5 has another rule: `refund_exists` for a refund with no id or one that Stripe has failed, 404 for a fact that names a key which was used twice, and a payment that awaits another charge being overdue.
