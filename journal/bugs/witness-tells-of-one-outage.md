@@ -14,3 +14,5 @@ behind, and were put right before the third replica returned. Even then it lasts
 **Tests.** `LedgerTimeTest.thatReplicaTellsOfEveryOutageThatItSaw` and `itIsHeardThoughLedgerTimeOnceRanSlow`, and `ClockJumpsTest.whatAWitnessSawFillsTheEarlierStopFirst`.
 
 **Cost.** An entry whose time runs slow writes one more small row.
+
+**What is left.** A word about a time in which ledger time ran slow is still turned down, so the hold ends late (`LedgerTimeTest.andThoughItRanSlowDuringTheOutage`, which is expected to fail).

@@ -196,6 +196,19 @@ final class LedgerTimeTest {
                 .hasMessage("the clocks have jumped past the hold's expiry time");
     }
 
+    /** The clocks have gone back 2 s, so they reach the hold's expiry time that much later. */
+    @Test
+    @ExpectedToFail(value = "its word is not taken for a time in which ledger time ran slow", withExceptions = AssertionError.class)
+    void andThoughItRanSlowDuringTheOutage() {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(-2)));
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        simulation.network().heal();
+        assertHoldEndsAt(cluster, expiry + Duration.ofSeconds(2).toNanos());
+    }
+
     @Test
     void norIsAStopTakenForProofOfAClockThatIsAheadByAsMuch() {
         var cluster = new Cluster(simulation, Plan.calm(), diary);
