@@ -1,5 +1,6 @@
 package org.payledger.server.http;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoOps;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Accepts connections, and counts them from then on, since that is when they take a file descriptor. Over the limit, each
- * new one makes its loop close another. If the loops fall behind with that, callers wait in the kernel's backlog.
+ * new one makes its loop close another. Until the loops have given those descriptors back, callers wait in the kernel's backlog.
  */
 final class Acceptor extends NioSelectableChannelIoHandle<ServerSocketChannel> {
     private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
@@ -32,11 +33,12 @@ final class Acceptor extends NioSelectableChannelIoHandle<ServerSocketChannel> {
     private final int limit;
     private final int ceiling;
     private final AtomicInteger open = new AtomicInteger();
+    private final AtomicInteger descriptors = new AtomicInteger();
 
     /**
      * It accepts nothing until {@link #listen} is called.
      *
-     * @param taker must see that {@link #closedOne} is called for each connection
+     * @param taker must see that {@link #closed} is called for each connection
      */
     Acceptor(ServerSocketChannel socket, IoEventLoop eventLoop, int limit, Consumer<SocketChannel> taker) {
         super(socket);
@@ -71,13 +73,24 @@ final class Acceptor extends NioSelectableChannelIoHandle<ServerSocketChannel> {
         return open.get() > limit;
     }
 
-    /** Any thread may call this and the next two. */
+    /** Any thread may call this and {@link #stop}. */
     void listen() {
         eventLoop.execute(() -> registration.submit(NioIoOps.ACCEPT));
     }
 
-    void closedOne() {
-        if (open.decrementAndGet() == ceiling - 1 && socket.isOpen()) listen();
+    /** Called on the loop that polled the connection. */
+    void closed(SocketChannel channel, EventLoop poller) {
+        open.decrementAndGet();
+        awaitDescriptor(channel, poller);
+    }
+
+    /** A closed channel keeps its descriptor until its selector next polls, which a busy loop can put off. */
+    private void awaitDescriptor(SocketChannel channel, EventLoop poller) {
+        if (channel.isRegistered()) {
+            poller.schedule(() -> awaitDescriptor(channel, poller), 1, TimeUnit.MILLISECONDS);
+        } else if (descriptors.decrementAndGet() == ceiling - 1 && socket.isOpen()) {
+            listen();
+        }
     }
 
     void stop() {
@@ -88,15 +101,20 @@ final class Acceptor extends NioSelectableChannelIoHandle<ServerSocketChannel> {
         }).awaitUninterruptibly();
     }
 
+    private boolean hasRoom() {
+        return descriptors.get() < ceiling;
+    }
+
     @Override
     protected void handle(ServerSocketChannel server, SelectionKey key) {
         try {
             SocketChannel accepted;
-            for (int i = 0; i < ACCEPTS_PER_POLL && open.get() < ceiling && (accepted = server.accept()) != null; i++) {
+            for (int i = 0; i < ACCEPTS_PER_POLL && hasRoom() && (accepted = server.accept()) != null; i++) {
+                descriptors.incrementAndGet();
                 open.incrementAndGet();
                 taker.accept(accepted);
             }
-            if (open.get() >= ceiling) registration.submit(NioIoOps.NONE);
+            if (!hasRoom()) registration.submit(NioIoOps.NONE);
         } catch (IOException e) {
             LOG.warn("Accepting no connections for a second: {}", e.toString());
             registration.submit(NioIoOps.NONE);

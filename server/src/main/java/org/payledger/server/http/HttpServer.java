@@ -102,7 +102,8 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(SocketChannel channel, Loop loop) {
-        Socket socket = new Socket(channel, loop.eventLoop(), loop.input(), acceptor::closedOne);
+        Socket socket = new Socket(channel, loop.eventLoop(), loop.input(),
+                () -> acceptor.closed(channel, loop.eventLoop()));
         Connection connection = new Connection(listener.tls() == null
                 ? socket
                 : new TlsSocket(socket, listener.tls().newEngine(ByteBufAllocator.DEFAULT),
