@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.payledger.runtime.Descriptors;
 import org.payledger.runtime.Loop.Workers;
 
 /**
@@ -78,13 +79,18 @@ public final class NettySockets implements Sockets {
      * Accepts peers on an address until the loops stop. Returns the port, which is of interest if the address gave 0.
      */
     public int listen(InetSocketAddress address, Acceptor acceptor) throws IOException {
+        return listen(address, acceptor, Descriptors.FOR_STRANGERS);
+    }
+
+    int listen(InetSocketAddress address, Acceptor acceptor, long mostStrangers) throws IOException {
+        var strangers = new Strangers(loops.all().getFirst(), mostStrangers);
         var bound = new ServerBootstrap().group(loops.all().getFirst().eventLoop())
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true).childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         configure(channel);
-                        channel.pipeline().addLast(new Arrival(acceptor));
+                        channel.pipeline().addLast(new Arrival(acceptor, strangers.add(channel)));
                     }
                 }).bind(address).awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -187,10 +193,12 @@ public final class NettySockets implements Sockets {
     /** Waits for a caller's first byte, and moves its socket to the loop that the byte names. */
     private final class Arrival extends ChannelInboundHandlerAdapter {
         private final Acceptor acceptor;
+        private final Runnable onGreeted;
         private boolean moving;
 
-        Arrival(Acceptor acceptor) {
+        Arrival(Acceptor acceptor, Runnable onGreeted) {
             this.acceptor = acceptor;
+            this.onGreeted = onGreeted;
         }
 
         @Override
@@ -228,6 +236,7 @@ public final class NettySockets implements Sockets {
             String peer = String.valueOf(channel.remoteAddress());
             greeted.whenComplete((connection, failure) -> {
                 if (failure == null) {
+                    onGreeted.run();
                     acceptor.accept(loop, bulk, connection);
                 } else {
                     complaints.about(peer, failure, System.nanoTime());

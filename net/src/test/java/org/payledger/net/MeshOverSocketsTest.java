@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.payledger.net.CallFailed.Reason;
+import org.payledger.runtime.Descriptors;
 
 @Timeout(60)
 class MeshOverSocketsTest {
@@ -77,6 +80,15 @@ class MeshOverSocketsTest {
                 node -> sockets.dial(1, node, false).handle((_, _) -> Thread.currentThread().getName()),
                 loops.all().get(1));
         assertThat(thread.join()).isEqualTo("loop-1");
+    }
+
+    @Test
+    void aConnectionThatHasGreetedOrGoneLeavesRoomForTheNext() throws IOException {
+        start(0, "secret", 1);
+        new Socket(LOOPBACK, Objects.requireNonNull(addresses.get(0)).port()).close();
+        for (byte node = 1; node <= 3; node++) {
+            assertThat(call(start(node, "secret"), 0, new byte[]{node}).join()).containsExactly(node);
+        }
     }
 
     @Test
@@ -183,6 +195,10 @@ class MeshOverSocketsTest {
     }
 
     private Network start(int node, String secret) throws IOException {
+        return start(node, secret, Descriptors.FOR_STRANGERS);
+    }
+
+    private Network start(int node, String secret, long mostStrangers) throws IOException {
         var loops = new NettyLoops(LOOPS, Duration.ZERO);
         started.add(loops);
         var sockets = new NettySockets(node, secret.getBytes(UTF_8), null, addresses::get, loops);
@@ -192,7 +208,7 @@ class MeshOverSocketsTest {
             responder.reply(request);
         });
         addresses.put(node, new Address(LOOPBACK.getHostAddress(),
-                sockets.listen(new InetSocketAddress(LOOPBACK, 0), network)));
+                sockets.listen(new InetSocketAddress(LOOPBACK, 0), network, mostStrangers)));
         return network;
     }
 

@@ -1,8 +1,7 @@
 package org.payledger.server.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import org.payledger.runtime.Descriptors;
 
 /**
  * The bounds on what callers can make a node hold.
@@ -25,12 +24,8 @@ public record Limits(int connections, long memoryBytes, int roomBytes, Duration 
     public static final int JSON_DEPTH = 32;
     private static final int MOST_CONNECTIONS = 16_384;
 
-    /** Connections get half of this process's file descriptors, which leaves storage its own, and an eighth of its heap. */
-    public static final Limits DEFAULT = new Limits((int) Math.min(MOST_CONNECTIONS, descriptors() / 2),
+    /** Connections get an eighth of the heap. */
+    public static final Limits DEFAULT = new Limits((int) Math.min(MOST_CONNECTIONS, Descriptors.FOR_CALLERS),
             Runtime.getRuntime().maxMemory() / 8, 2 << 20, Duration.ofSeconds(10), Duration.ofSeconds(30),
             Duration.ofMinutes(5));
-
-    private static long descriptors() {
-        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
-    }
 }

@@ -3,10 +3,12 @@ package org.payledger.tools.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.payledger.net.Address;
 import org.payledger.tools.load.Crowd;
 import tools.jackson.databind.JsonNode;
 
@@ -47,6 +50,7 @@ class HardshipTest {
             command.addAll(builder.command());
             Process node = builder.command(command).redirectErrorStream(true).redirectOutput(nodes.log(0).toFile())
                     .start();
+            List<SocketChannel> silent = new ArrayList<>();
             try (var crowd = new Crowd(nodes.apiKey())) {
                 while (health(nodes.urls().getFirst()) != 200) {
                     assertThat(node.isAlive()).as(Files.readString(nodes.log(0))).isTrue();
@@ -54,6 +58,13 @@ class HardshipTest {
                 }
                 for (Crowd.Habit habit : Crowd.Habit.values()) {
                     crowd.add(habit, habit == Crowd.Habit.UNFINISHED_HEAD ? DESCRIPTORS : 12, nodes.urls());
+                }
+                Address peerPort = nodes.peerAddress(0);
+                for (int i = 0; i < DESCRIPTORS; i++) {
+                    SocketChannel channel = SocketChannel.open();
+                    silent.add(channel);
+                    channel.configureBlocking(false);
+                    channel.connect(new InetSocketAddress(peerPort.host(), peerPort.port()));
                 }
                 assertThat(cluster.run("bench", "--customers", "200", "--merchants", "10", "--rate", "100", "--warm-up",
                         "0",
@@ -63,6 +74,9 @@ class HardshipTest {
                 assertThat(Files.readString(nodes.log(0))).doesNotContain("HALTED", "Too many open files");
             } finally {
                 node.destroyForcibly().waitFor();
+                for (SocketChannel channel : silent) {
+                    channel.close();
+                }
             }
         }
     }
