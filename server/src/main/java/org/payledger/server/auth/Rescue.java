@@ -5,12 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.model.Register;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.SealedFile;
 
 /**
@@ -19,36 +20,55 @@ import org.payledger.storage.files.SealedFile;
  *
  * @param key a new admin key, which is added if the review leaves no other that works
  * @param operatorsHash the hash of the key that the operator uses now, or empty if the command was shown none
- * @param forcedQuorums what the order brings their count to. It serves no later one, since its key may be revoked by then
+ * @param forcedQuorums what the order brings their count to. Once it has been handed over, it serves no later one, since its key
+ *        may be revoked by then
  */
 public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
     public static final String REGISTER = "api_keys_rescue";
     private static final SealedFile FILE = new SealedFile(0x504C524B, 1);
     private static final Codec<Rescue> CODEC = Codec.of(Rescue.class);
 
-    public void write(Path file) throws IOException {
-        FILE.write(file, CODEC.encode(this));
+    /** An order that comes just after another has been obeyed must leave that one's file alone, so each count has its own. */
+    public void leaveIn(NodeDirectory node) throws IOException {
+        FILE.write(node.rescue(forcedQuorums), CODEC.encode(this));
     }
 
-    /** It blocks. The command of an earlier release writes no file, and so may leave an old one in place. */
-    public static Optional<Rescue> read(Path file) {
+    /**
+     * The latest that an order has left for so many forced quorums, or for fewer. It blocks. The command of an earlier release
+     * writes no file, so this may be an old one.
+     */
+    public static Optional<Rescue> read(NodeDirectory node, int forcedQuorums) {
         try {
-            return Files.exists(file) ? Optional.of(CODEC.decode(FILE.read(file))) : Optional.empty();
+            for (int count = forcedQuorums; count > 0; count--) {
+                if (Files.exists(node.rescue(count))) return Optional.of(CODEC.decode(FILE.read(node.rescue(count))));
+            }
+            return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     CompletableFuture<Boolean> handOver(Gateway gateway) {
-        byte[] handed = CODEC.encode(this);
-        return gateway.forcedQuorums(0).thenCompose(forced -> gateway.register(REGISTER)
-                .thenCompose(read -> forced != forcedQuorums || Arrays.equals(read.value(), handed)
-                        ? completedFuture(true)
-                        : gateway.compareAndSet(REGISTER, read.version(), handed).thenCompose(_ -> handOver(gateway))));
+        return gateway.forcedQuorums(0).thenCompose(forced -> gateway.register(REGISTER).thenCompose(read -> {
+            byte[] handed = CODEC.encode(new Rescue(key, operatorsHash, forced));
+            return !serves(forced, read) || Arrays.equals(read.value(), handed)
+                    ? completedFuture(true)
+                    : gateway.compareAndSet(REGISTER, read.version(), handed).thenCompose(_ -> handOver(gateway));
+        }));
+    }
+
+    /** Two orders that expect the same count can both be obeyed, with no time to hand anything over in between. */
+    private boolean serves(int forced, Register lastHanded) {
+        return forced == forcedQuorums || (forced > forcedQuorums
+                && in(lastHanded).filter(last -> last.forcedQuorums >= forcedQuorums).isEmpty());
     }
 
     static CompletableFuture<Optional<Rescue>> handedAfter(Gateway gateway, int forcedQuorums) {
-        return gateway.register(REGISTER).thenApply(read -> Optional.of(read).filter(set -> set.version() > 0)
-                .map(set -> CODEC.decode(set.value())).filter(rescue -> rescue.forcedQuorums == forcedQuorums));
+        return gateway.register(REGISTER)
+                .thenApply(read -> in(read).filter(rescue -> rescue.forcedQuorums == forcedQuorums));
+    }
+
+    private static Optional<Rescue> in(Register register) {
+        return register.version() == 0 ? Optional.empty() : Optional.of(CODEC.decode(register.value()));
     }
 }

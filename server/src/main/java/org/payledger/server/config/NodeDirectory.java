@@ -48,9 +48,9 @@ public record NodeDirectory(Path root) {
         return root.resolve("ordered-pid");
     }
 
-    /** What the last order to force shard 0 left for the review of the API keys. */
-    public Path rescue() {
-        return root.resolve("rescue");
+    /** What the last order to bring shard 0's forced quorums to this count left for the review of the API keys. */
+    public Path rescue(int forcedQuorums) {
+        return root.resolve("rescue." + forcedQuorums);
     }
 
     /** The secret of an admin key that this node made, when a forced quorum had left none that worked. */

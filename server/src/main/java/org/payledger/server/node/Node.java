@@ -120,7 +120,9 @@ public final class Node {
                 gateway(routing.localPortOn(loop, loops, hosts::get), maps.current()::slots),
                 loop);
         recovery = new MapRecovery(cluster, new MapRegister(own, loop, maps), this::leadsFirstShard,
-                () -> loop.offload(Loop.Workers.BACKGROUND, () -> Rescue.read(environment.directory().rescue()))
+                () -> own.call(gateway -> gateway.forcedQuorums(0))
+                        .thenCompose(forced -> loop.offload(Loop.Workers.BACKGROUND,
+                                () -> Rescue.read(environment.directory(), forced)))
                         .thenCompose(rescue -> own.call(gateway -> KeyReview.makeDue(gateway, rescue))));
         upgrade = new FullStopUpgrade(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),

@@ -7,6 +7,8 @@ import static org.payledger.server.api.TestNode.ROOT_KEY;
 import static org.payledger.server.api.TestNode.bearer;
 
 import io.netty.channel.DefaultEventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +33,7 @@ import org.payledger.server.auth.KeyReview;
 import org.payledger.server.auth.KeyTable;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.auth.Secrets;
+import org.payledger.server.config.NodeDirectory;
 import org.payledger.server.http.Permission;
 import org.payledger.server.http.Routes;
 import org.payledger.server.http.Wire.Answer;
@@ -102,17 +105,27 @@ class KeysAfterLossTest {
 
     /** Does what the command and the survivor do once shard 0 is forced, and returns the command's new key. */
     private String rescueByAnOperatorWith(String key) {
-        String secret = Secrets.newApiKey();
-        var rescue = new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(key),
-                ledger.forcedQuorums(0));
-        handOver(rescue);
+        String secret = order(key, ledger.forcedQuorums(0));
+        handOver();
         return secret;
     }
 
-    private void handOver(Rescue rescue) {
+    private String order(String operatorsKey, int forcedQuorums) {
+        String secret = Secrets.newApiKey();
+        try {
+            new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(operatorsKey),
+                    forcedQuorums).leaveIn(new NodeDirectory(survivor));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return secret;
+    }
+
+    private void handOver() {
+        Optional<Rescue> rescue = Rescue.read(new NodeDirectory(survivor), ledger.forcedQuorums(0));
         var loop = new DefaultEventLoop();
         new BackgroundGateway(ledger.gateway(loop), loop)
-                .call(gateway -> KeyReview.makeDue(gateway, Optional.of(rescue))).join();
+                .call(gateway -> KeyReview.makeDue(gateway, rescue)).join();
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
@@ -307,6 +320,23 @@ class KeysAfterLossTest {
     }
 
     @Test
+    void norIfTheOrderIsGivenAgainJustAfterItWasObeyed() {
+        String admin = replaceRootAndLoseBothSteps();
+        String obeyed = order(admin, 1);
+        String declined = order(admin, 2);
+        handOver();
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, obeyed, declined)).containsExactly(401, 200, 401);
+    }
+
+    @Test
+    void norIfTwoOrdersThatExpectedOneCountAreBothObeyed() {
+        String rescue = order(replaceRootAndLoseBothSteps(), 1);
+        ledger.force(0);
+        handOver();
+        assertThat(statusesOnTheSurvivor(ROOT_KEY, rescue)).containsExactly(401, 200);
+    }
+
+    @Test
     @ExpectedToFail(value = "all that survives is as if root had never been revoked", withExceptions = AssertionError.class)
     void norIfTheOperatorThenGivesTheCommandTheRevokedKey() {
         replaceRootAndLoseBothSteps();
@@ -340,16 +370,14 @@ class KeysAfterLossTest {
     void norIsItIfTheSurvivorFindsItsFileAgain() {
         ledger.force(0);
         ledger.force(1);
-        String secret = Secrets.newApiKey();
-        var rescue = new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), "", 1);
-        handOver(rescue);
+        String secret = rescueByAnOperatorWith("no key");
         String admin;
         try (TestNode node = new TestNode(ledger, survivor)) {
             assertThat(status(node, secret)).isEqualTo(200);
             admin = node.call("POST", "/v1/api_keys", "{'name':'ops','role':'admin'}", bearer(secret)).text("secret");
         }
-        revokeAndLoseThat(lost, admin, rescue.key().id(), 0, 1);
-        handOver(rescue);
+        revokeAndLoseThat(lost, admin, ApiKey.idOf(Secrets.hash(secret)), 0, 1);
+        handOver();
         assertThat(statusesOnTheSurvivor(secret)).containsExactly(401);
     }
 

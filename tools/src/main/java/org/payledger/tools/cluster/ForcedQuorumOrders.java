@@ -90,7 +90,8 @@ final class ForcedQuorumOrders implements RepeatedOrders.Target {
                 named);
         List<Integer> gone = orders.gone();
         if (map.clusterVersion() == ClusterVersions.FIRST) orders.warnOfFinalizing(gone, say);
-        if (shards.contains(0)) say.accept(RescueKey.leaveWith(directory, mapFile));
+        Integer firstShardForced = orders.forcedBefore.get(0);
+        if (firstShardForced != null) say.accept(RescueKey.leaveWith(directory, firstShardForced, mapFile));
         String pid = Long.toString(process.pid());
         Path note = directory.orderedPid();
         boolean restartedSinceLastOrder = Files.exists(note)

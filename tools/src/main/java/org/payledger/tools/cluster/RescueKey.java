@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.payledger.consensus.Consensus;
 import org.payledger.server.auth.ApiKey;
 import org.payledger.server.auth.Rescue;
 import org.payledger.server.auth.Secrets;
@@ -17,15 +16,19 @@ import org.payledger.server.http.Permission;
 final class RescueKey {
     private RescueKey() {}
 
-    /** Leaves it in the node's directory, and returns what to tell the operator. */
-    static String leaveWith(NodeDirectory node, @Nullable Path mapFile) throws IOException {
+    /**
+     * Leaves it in the node's directory, and returns what to tell the operator.
+     *
+     * @param forcedBefore how often the node knew shard 0 to have been forced when the command began
+     */
+    static String leaveWith(NodeDirectory node, int forcedBefore, @Nullable Path mapFile) throws IOException {
         String secret = Secrets.newApiKey();
         var key = new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN,
                 TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        new Rescue(key, operatorsKey(node, mapFile).map(Secrets::hash).orElse(""),
-                Consensus.forcedQuorums(node.consensus(), 0) + 1).write(node.rescue());
+        new Rescue(key, operatorsKey(node, mapFile).map(Secrets::hash).orElse(""), forcedBefore + 1).leaveIn(node);
         return "A forced quorum may turn the API keys off, root too. If it leaves no admin key that works, this new one"
-                + " will. Keep it, since it cannot be shown again: " + secret;
+                + " will, or else that of another order that you give. Keep each, since it cannot be shown again: "
+                + secret;
     }
 
     private static Optional<String> operatorsKey(NodeDirectory node, @Nullable Path mapFile) throws IOException {

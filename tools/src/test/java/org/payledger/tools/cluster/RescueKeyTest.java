@@ -37,6 +37,8 @@ class RescueKeyTest {
 
             String rescue = keyIn(TestCluster.command("cluster", "force-quorum", "--dir",
                     nodes.directory(2).root().toString(), "--accept-data-loss", "0").out());
+            // What a second command leaves that comes between the forced quorum and the handing over of the key.
+            RescueKey.leaveWith(nodes.directory(2), 1, null);
             assertThat(cluster.run("keys", "list", "--api-key", rescue, "--timeout", "120")).contains("rescue");
             assertThat(TestCluster.command("keys", "list", "--dir", dir.toString()).err()).contains("is off");
         }
