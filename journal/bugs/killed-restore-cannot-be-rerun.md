@@ -13,4 +13,4 @@ It refuses if one of the nodes has been started. `init` shares the code (`Draft`
 
 **Cost.** None.
 
-**A bug in the fix.** At first it compared an absolute path with a relative one, so `up`, `init` and `restore` failed with a relative `--dir`. `LauncherTest` showed that in the next full run.
+**A bug in the fix.** At first it compared an absolute path with a relative one, so `up`, `init` and `restore` failed with a relative `--dir`. `LauncherTest` showed that in the next full run, and `PathsTest` now looks for it.

@@ -10,4 +10,4 @@
 
 **Test.** `KeysAfterLossTest.norIsItIfTheSurvivorFindsItsFileAgain`.
 
-**Cost.** If the command is given again in the moment between the forced quorum and the handing over, neither printed key works, and a node's does.
+**Cost.** None now. At first [a repeated order](repeated-order-revives-root.md) overwrote the file that was about to be handed over.

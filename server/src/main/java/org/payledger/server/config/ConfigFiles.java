@@ -91,7 +91,7 @@ public final class ConfigFiles {
 
     /** Replaces a file atomically and durably with one that only its owner can read. */
     public static void writePrivately(Path file, String text) throws IOException {
-        Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+        Path directory = file.toAbsolutePath().resolveSibling(".");
         // A temporary file is private from the moment that it exists.
         Path draft = Files.write(Files.createTempFile(directory, ".draft", ""), text.getBytes(UTF_8));
         Disk.sync(draft);

@@ -18,7 +18,7 @@ public record NodeDirectory(Path root) {
     private static final Pattern REPLICA = Pattern.compile("(?:group|shard)-(0|[1-9][0-9]{0,8})");
 
     public NodeDirectory {
-        root = root.toAbsolutePath().normalize();
+        root = Disk.locate(root);
     }
 
     /** The directory that {@code init} and {@code up} give a node. */

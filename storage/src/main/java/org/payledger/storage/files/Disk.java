@@ -1,6 +1,7 @@
 package org.payledger.storage.files;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,29 @@ import java.util.stream.Stream;
 /** File operations that the JDK leaves to its callers. */
 public final class Disk {
     private Disk() {}
+
+    /**
+     * The place that the system takes a path to mean, named from the root and with no dots. {@link Path#normalize} would take
+     * {@code link/..} for the directory that holds the link. Links that no {@code ..} leaves stay in the name.
+     *
+     * @throws UncheckedIOException if a {@code ..} leaves what is not a directory
+     */
+    public static Path locate(Path path) {
+        Path whole = path.toAbsolutePath();
+        Path parent = whole.getParent();
+        if (parent == null) return whole;
+        Path directory = locate(parent);
+        Path name = whole.getName(whole.getNameCount() - 1);
+        try {
+            if (name.toString().equals("..")) {
+                if (!Files.isDirectory(directory)) throw new IOException(directory + " is not a directory");
+                if (Files.isSymbolicLink(directory)) directory = directory.toRealPath();
+            }
+            return directory.resolve(name).normalize();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
 
     /** Makes a file's contents, or a directory's list of names, durable. */
     public static void sync(Path path) throws IOException {

@@ -1,7 +1,9 @@
 package org.payledger.tools.cli;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.payledger.storage.files.Disk;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads every path on the command line, so that none that means another place makes a local folder of that name. */
@@ -20,6 +22,16 @@ public final class LocalPaths {
         if (text.isEmpty()) throw new TypeConversionException("the path is empty");
         if (text.equals("~") || text.startsWith("~/"))
             throw new TypeConversionException("the shell did not expand the ~ in '" + text + "': give the whole path");
-        return Path.of(text);
+        return requireRoute(Path.of(text));
+    }
+
+    /** A directory that is checked as {@code missing/../used} looks absent, and is not once its parents have been made. */
+    private static Path requireRoute(Path path) {
+        try {
+            Disk.locate(path);
+            return path;
+        } catch (UncheckedIOException e) {
+            throw new TypeConversionException("'" + path + "' leads nowhere: " + e.getMessage());
+        }
     }
 }

@@ -41,7 +41,7 @@ public final class OutputFile implements AutoCloseable {
     }
 
     private Path directory() {
-        return file.resolveSibling(".").normalize();
+        return file.resolveSibling("");
     }
 
     /** Discards what was not committed. */

@@ -20,7 +20,7 @@ record TemporaryCluster(Path root) {
 
     /** The cluster whose directory holds a node's. */
     static TemporaryCluster around(NodeDirectory node) {
-        return new TemporaryCluster(node.root().resolve("..").normalize());
+        return new TemporaryCluster(node.root().resolveSibling(""));
     }
 
     /** Makes the directory, empty but for its mark, in place of what an earlier run may have left. */

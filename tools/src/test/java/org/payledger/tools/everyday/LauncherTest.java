@@ -132,6 +132,20 @@ class LauncherTest {
         assertThat(start("-Xmx1k", "pay ann cafe 1 USD --key k").waitFor()).isEqualTo(127);
     }
 
+    @Test
+    void itFindsItsJarsThroughALinkInALinkedDirectory() throws Exception {
+        install();
+        Path links = Files.createDirectory(dir.resolve("links"));
+        Files.createSymbolicLink(links.resolve("payledger"), Path.of("../bin/payledger"));
+        Path other = Files.createDirectories(dir.resolve("other/bin")).resolveSibling("links");
+        Files.createSymbolicLink(other, links);
+        var builder = new ProcessBuilder("bash", other.resolve("payledger").toString(), "--version");
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process version = builder.redirectErrorStream(true).start();
+        String output = new String(version.getInputStream().readAllBytes(), UTF_8);
+        assertThat(version.waitFor()).as(output).isZero();
+    }
+
     /** The jars of this test's class path stand in for the release's, and its directories are packed into more. */
     private void install() throws IOException {
         Files.copy(Path.of("../payledger"), Files.createDirectory(dir.resolve("bin")).resolve("payledger"));
