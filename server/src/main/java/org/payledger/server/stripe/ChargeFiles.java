@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.model.Register;
+import org.payledger.ledger.protocol.Mended;
 import org.payledger.server.routing.BackgroundGateway;
 
 /**
@@ -43,7 +44,7 @@ final class ChargeFiles {
 
         /** Whether a forced quorum may have taken back what the file had noted. */
         boolean mayHaveGoneBack() {
-            return !file.id.isEmpty() && ledger.call(gateway -> gateway.forcedQuorums(shard)).join() > 0;
+            return !file.id.isEmpty() && wasEverForced(ledger, shard);
         }
 
         /** Returns false if another node has changed the file since it was read. */
@@ -94,10 +95,16 @@ final class ChargeFiles {
 
     /** It fails if a shard that may have a copy does not answer. */
     private static Optional<byte[]> lostCount(BackgroundGateway ledger) {
-        if (ledger.call(gateway -> gateway.forcedQuorums(0)).join() == 0) return Optional.empty();
+        if (!wasEverForced(ledger, 0)) return Optional.empty();
         return IntStream.range(1, shardsNow(ledger))
                 .mapToObj(shard -> ledger.call(gateway -> gateway.register(shard, SHARDS)).join())
                 .filter(copy -> copy.version() != 0).findFirst().map(Register::value);
+    }
+
+    /** A restore counts forced quorums from 0 again, but keeps the register of their mending. */
+    private static boolean wasEverForced(BackgroundGateway ledger, int shard) {
+        return ledger.call(gateway -> gateway.forcedQuorums(shard).thenCombine(gateway.register(shard, Mended.REGISTER),
+                (forced, mended) -> forced > 0 || mended.version() > 0)).join();
     }
 
     private static int shardsNow(BackgroundGateway ledger) {

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.payledger.ledger.gateway.Unavailable;
+import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.MemoryStore;
 import org.payledger.ledger.store.Table;
@@ -24,8 +26,26 @@ class ChargeFilesTest {
     private final EventLoop loop = new DefaultEventLoop();
     private final BackgroundGateway background = new BackgroundGateway(ledger.gateway(loop), loop);
 
-    @Test
-    void theyAreFoundAfterAGrowthThoughAForcedQuorumLostTheirCountOfShards() {
+    /** The ledger that a restore makes of the same rows. It counts its forced quorums from 0 again. */
+    private MemoryLedger restore() {
+        synchronized (ledger) {
+            stores.forEach(LostClaims::restartCount);
+        }
+        return new MemoryLedger(3, shard -> List.of(stores.get(shard)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredLedgerKnowsWhetherAForcedQuorumMayHaveTakenThemBack(boolean forced) {
+        if (forced) IntStream.range(0, 3).forEach(ledger::force);
+        var restored = new BackgroundGateway(restore().gateway(loop), loop);
+        assertThat(restored.call(gateway -> gateway.forcedQuorums(0)).join()).isZero();
+        assertThat(new ChargeFiles().open(restored, "", "ch_0").mayHaveGoneBack()).isEqualTo(forced);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyAreFoundAfterAGrowthThoughAForcedQuorumLostTheirCountOfShards(boolean restored) {
         List<String> charges = IntStream.range(0, 12).mapToObj(number -> "ch_" + number).toList();
         var before = new ChargeFiles();
         for (String charge : charges) {
@@ -40,12 +60,14 @@ class ChargeFilesTest {
         ledger.keyCluster().renewMap().join();
 
         var after = new ChargeFiles();
-        ledger.down().add(1);
-        assertThatThrownBy(() -> after.open(background, "", "ch_0")).isInstanceOf(Unavailable.class);
-        ledger.down().clear();
+        MemoryLedger later = restored ? restore() : ledger;
+        var gateway = new BackgroundGateway(later.gateway(loop), loop);
+        later.down().add(1);
+        assertThatThrownBy(() -> after.open(gateway, "", "ch_0")).isInstanceOf(Unavailable.class);
+        later.down().clear();
         for (String charge : charges) {
-            assertThat(after.open(background, "", charge).file.stored()).isNotEqualTo(ChargeFile.Stored.EMPTY)
-                    .isEqualTo(before.open(background, "", charge).file.stored());
+            assertThat(after.open(gateway, "", charge).file.stored()).isNotEqualTo(ChargeFile.Stored.EMPTY)
+                    .isEqualTo(before.open(gateway, "", charge).file.stored());
         }
     }
 }
