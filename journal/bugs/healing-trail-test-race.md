@@ -9,6 +9,6 @@ With a real clock that only delays a step by the length of one write.
 
 **Fix.** The clock is read before the write.
 
-**Test.** The same one, unchanged. No test forces the race.
+**Test.** `TrailTest` moves the clock during the write.
 
 **Cost.** None.

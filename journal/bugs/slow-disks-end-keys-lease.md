@@ -8,6 +8,6 @@
 
 **Fix.** A frame that asks only for registers and forced quorums does not wait, since time changes neither. The keys have a gateway of their own, so that their frames hold no other reads.
 
-**Test.** `LedgerTimeTest.anOpenHoldMakesNoReadOfARegisterWaitForSlowDisks`.
+**Test.** `LedgerTimeTest.anOpenHoldMakesNoReadOfARegisterWaitForSlowDisks`, and `KeyLeaseTest` for the gateway.
 
 **Cost.** None that was seen. Other reads of a shard with open holds still wait for its disks, as they must to show an expiry.
