@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.ShardStatus;
 import org.payledger.server.audit.Finding;
@@ -67,7 +69,24 @@ public record ClusterStatus(String version, int clusterVersion, int node, long m
         return new ClusterStatus(own.version(), map.clusterVersion(), own.node(), map.version(), map.isSettled(), nodes,
                 shards,
                 openExceptions, traffic, audit, problems,
-                Finalization.toDo(map, reports, statuses == null ? List.of() : statuses));
+                Stream.concat(Finalization.toDo(map, reports, statuses == null ? List.of() : statuses).stream(),
+                        unevenHealing(reports)).toList());
+    }
+
+    /** It is no problem, since an operator who restarts the nodes with a new section waits for there to be none after each. */
+    private static Stream<String> unevenHealing(List<NodeReport> reports) {
+        Map<Integer, List<String>> lists = new TreeMap<>();
+        for (NodeReport report : reports) {
+            if (report.eventLists() != null) lists.put(report.node(), report.eventLists());
+        }
+        List<String> all = lists.values().stream().flatMap(List::stream).distinct().sorted().toList();
+        List<Integer> lacking = lists.entrySet().stream().filter(node -> !node.getValue().containsAll(all))
+                .map(Map.Entry::getKey).toList();
+        return lacking.isEmpty()
+                ? Stream.of()
+                : Stream.of("Give every node.json the same stripe and healing sections. The nodes " + lacking
+                        + " do not heal from all of the lists " + all
+                        + ", so dropped events are not made up for while one of them leads shard 0.");
     }
 
     private static Node node(Member member, @Nullable NodeReport report, long clockMicros, List<String> problems) {

@@ -17,6 +17,7 @@ import org.payledger.server.host.ClusterVersions;
  * @param savedMapVersion of the map that is on its disk, or 0 if that may lack something which the node once knew
  * @param knownMapVersion see {@link RollCall#knownVersion}
  * @param replicaRoom see {@link HeapRoom}
+ * @param eventLists the names of those that it heals from while it leads shard 0
  */
 public record NodeReport(int node, String version, ClusterVersions supports, boolean ready, long clockMicros,
         long paymentsPerSecond, long p50Micros, long p99Micros, List<Replica> replicas, AuditStatus audit,
@@ -24,23 +25,30 @@ public record NodeReport(int node, String version, ClusterVersions supports, boo
         @Since(value = 5, ignorable = true) @Nullable Long savedMapVersion,
         @Since(value = 5, ignorable = true) @Nullable Long knownMapVersion,
         @Since(value = 5, ignorable = true) @Nullable Origin origin,
-        @Since(value = 5, ignorable = true) @Nullable Integer replicaRoom) {
+        @Since(value = 5, ignorable = true) @Nullable Integer replicaRoom,
+        @Since(value = 5, ignorable = true) @Nullable List<String> eventLists) {
     /** The report of a node that runs this release. */
     public NodeReport(int node, String version, boolean ready, long clockMicros, long paymentsPerSecond, long p50Micros,
             long p99Micros, List<Replica> replicas, AuditStatus audit, List<String> problems) {
         this(node, version, ClusterVersions.THIS_RELEASE, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
-                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode());
+                replicas, audit, problems, null, 0L, 0L, null, HeapRoom.ofThisNode(), null);
     }
 
     public NodeReport withCluster(List<String> more, long saved, long known, boolean converted) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
                 replicas, audit, Stream.concat(problems.stream(), more.stream()).toList(), keys, saved, known,
-                new Origin(converted), replicaRoom);
+                new Origin(converted), replicaRoom, eventLists);
     }
 
     public NodeReport withRootRevocation(boolean saved) {
         return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
-                replicas, audit, problems, new SavedKeys(saved), savedMapVersion, knownMapVersion, origin, replicaRoom);
+                replicas, audit, problems, new SavedKeys(saved), savedMapVersion, knownMapVersion, origin, replicaRoom,
+                eventLists);
+    }
+
+    public NodeReport withEventLists(List<String> names) {
+        return new NodeReport(node, version, supports, ready, clockMicros, paymentsPerSecond, p50Micros, p99Micros,
+                replicas, audit, problems, keys, savedMapVersion, knownMapVersion, origin, replicaRoom, names);
     }
 
     /** Whether it still knows what each {@link RollCall} told it. */

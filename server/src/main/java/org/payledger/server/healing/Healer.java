@@ -54,6 +54,10 @@ public final class Healer implements AutoCloseable {
         if (list.metered()) threads.add(Thread.ofVirtual().name("healing").start(() -> watchLedger(host, allowance)));
     }
 
+    public String listName() {
+        return name;
+    }
+
     /** A sentence for an operator, if healing is stuck or far behind. */
     public Optional<String> problem() {
         return passes.stream().flatMap(pass -> pass.trouble().stream()).findFirst()

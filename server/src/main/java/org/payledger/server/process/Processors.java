@@ -33,6 +33,10 @@ final class Processors implements AutoCloseable {
         if (remote != null) healers.add(new Healer(new NativeEventList(remote), healing, host));
     }
 
+    List<String> eventLists() {
+        return healers.stream().map(Healer::listName).toList();
+    }
+
     List<String> problems() {
         return healers.stream().flatMap(healer -> healer.problem().stream()).toList();
     }

@@ -255,7 +255,8 @@ public final class Server implements AutoCloseable {
                         Math.round(traffic.p99Millis() * 1000), node.replicas(), auditor.status(),
                         Stream.of(processors.problems(), clockAlarms.problems(), expiry.problems(Instant.now()))
                                 .flatMap(List::stream).toList()))
-                .withRootRevocation(listening != null && listening.hasSavedRootRevocation());
+                .withRootRevocation(listening != null && listening.hasSavedRootRevocation())
+                .withEventLists(processors.eventLists());
     }
 
     private <T extends AutoCloseable> T keep(T part) {

@@ -63,6 +63,18 @@ class ClusterStatusTest {
         assertThat(status.openExceptions()).isEqualTo(7);
     }
 
+    /** Node 2 does not say, as one of 0.4.0. */
+    @Test
+    void andGivingANodeTheEventListsThatOthersHealFrom() {
+        NodeReport heals = SICK.withEventLists(List.of("stripe"));
+        NodeReport earlier = Clusters.report(2, 0, List.of());
+        NodeReport lacks = LEADER.withEventLists(List.of());
+        assertThat(ClusterStatus.of(MAP, LEADER, 0, List.of(lacks, heals, earlier), null).toDo()).singleElement()
+                .asString().contains("The nodes [0] do not heal from all of the lists [stripe]");
+        NodeReport alike = LEADER.withEventLists(List.of("stripe"));
+        assertThat(ClusterStatus.of(MAP, LEADER, 0, List.of(alike, heals, earlier), null).toDo()).isEmpty();
+    }
+
     @Test
     void namesTheNodeThatTheFirstShardWaitsFor() {
         assertThat(FirstShardTrouble.describe(MAP, List.of(LEADER, SICK))).isEqualTo("That shard is on the nodes "
