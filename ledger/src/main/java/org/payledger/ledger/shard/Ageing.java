@@ -79,6 +79,11 @@ public final class Ageing {
         dropPassedGaps(to);
     }
 
+    /** Notes that a shard with no log entry yet starts at a time. It has seen none of the past, as {@link #inherit} expects. */
+    void startAt(long time) {
+        skip(time, time);
+    }
+
     /** Whatever is earlier than this has outlived a key. It never goes back. */
     long horizon(long now) {
         return now - loose - gapMicros - lifeMicros;

@@ -99,7 +99,9 @@ public final class Header {
     public static void advanceClock(Store store, LedgerRules rules, long time) {
         Header header = new Header(new GuardedStore(store), rules);
         if (header.clock >= time) return;
-        header.ageing.follow(header.clock, time);
+        if (header.clock == 0) header.ageing.startAt(time);
+        else
+            header.ageing.follow(header.clock, time);
         header.clock = time;
         header.save();
     }
