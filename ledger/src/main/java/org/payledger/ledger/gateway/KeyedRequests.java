@@ -216,7 +216,11 @@ final class KeyedRequests {
             boolean isReused = outcome instanceof Outcome.Refused<Recorded> refused
                     && refused.refusal().reason() == Refusal.Reason.IDEMPOTENCY_KEY_REUSED;
             TransactionId subject = isReused ? order().subject() : null;
-            if (subject == null || subject.keyPrefix() == KeyHash.NO_PREFIX) return completedFuture(outcome);
+            // An id that the ledger never issued is never lost, and has a digest in place of its key's prefix.
+            if (subject == null || subject.keyPrefix() == KeyHash.NO_PREFIX
+                    || subject.position() == TransactionId.UNREACHED_POSITION) {
+                return completedFuture(outcome);
+            }
             return lostIds.replacement(subject).exceptionallyCompose(
                     failure -> failure instanceof Unavailable unavailable && unavailable.namesLostId()
                             ? completedFuture(subject)

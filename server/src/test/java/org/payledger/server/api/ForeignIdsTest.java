@@ -52,6 +52,14 @@ class ForeignIdsTest {
     }
 
     @Test
+    void anIdThatWasNeverIssuedIsNotTakenForALostOneAtVersion4() {
+        ledger.announce(4);
+        assertThat(voidAlone("k", "a%2520b").status()).isEqualTo(404);
+        assertThat(voidInABatch("k", "a%20b").path("status").asInt()).isEqualTo(404);
+        assertThat(voidAlone("k", "other").text("code")).isEqualTo("idempotency_key_reused");
+    }
+
+    @Test
     void aKeyReplaysWhicheverVersionItsNodeHadHeardOf() {
         ledger.announce(4);
         voidAlone("old", "Aa");
