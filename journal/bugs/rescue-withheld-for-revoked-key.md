@@ -8,6 +8,6 @@
 
 **Fix.** The review records them in the table first. A revocation that comes to light later also adds the new key, if it leaves no admin key.
 
-**Test.** `KeysAfterLossTest.theNewKeyWorksIfTheReviewFindsTheLastAdminKeyRevoked` and `andIfThatIsFoundOnlyAfterTheReview`.
+**Test.** `AdminKeyAfterLossTest.theNewKeyWorksIfTheReviewFindsTheLastAdminKeyRevoked` and `andIfThatIsFoundOnlyAfterTheReview`.
 
 **Cost.** None.

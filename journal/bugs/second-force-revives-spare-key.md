@@ -9,6 +9,6 @@
 
 **Fix.** Spare keys are put back only after shard 0's first forced quorum.
 
-**Test.** `KeysAfterLossTest.noSpareKeyIsPutBackOnceAnEarlierForcedQuorumMayHaveLostItsRevocation`.
+**Test.** `AdminKeyAfterLossTest.noSpareKeyIsPutBackOnceAnEarlierForcedQuorumMayHaveLostItsRevocation`.
 
 **Cost.** After a later one, a lost admin key stays lost. The command's new key lets the operator in.

@@ -18,7 +18,7 @@ quorums would be the same for rival survivors, so a revoked one could return.
 **What stays.** Nodes of 0.4.0 review nothing, so the key works while only they run. If the survivor never heard of a node of 0.5.0, its forced quorum looks like any from years before. Reviewing those
 [would stop the payments](first-review-misses-force.md) of a working cluster at its upgrade.
 
-**Test.** `KeysAfterLossTest.alsoIfTheSurvivorRanTheReleaseBefore`, `anAdminKeyWorksIfThatSurvivorKnewThatRootIsRevoked` and `orIfOnlyAnotherShardKnew`.
-`aKeyThatTheReleaseBeforeBroughtBackOnItsOwnIsTurnedOffByTheUpgrade` shows what stays, and is expected to fail.
+**Test.** `AdminKeyAfterLossTest.aNodeLeavesAKeyIfTheSurvivorRanTheReleaseBefore`, `anAdminKeyWorksIfThatSurvivorKnewThatRootIsRevoked` and `orIfOnlyAnotherShardKnew`.
+`KeysAfterLossTest.aKeyThatTheReleaseBeforeBroughtBackOnItsOwnIsTurnedOffByTheUpgrade` shows what stays, and is expected to fail.
 
 **Cost.** One secret lies on a node's disk until the operator deletes it. A root that was never revoked is off until it is turned on with that key.
