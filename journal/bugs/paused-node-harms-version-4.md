@@ -21,7 +21,6 @@ a node of 0.4.0, and finalized and mended once that had been upgraded.
 **What failed.** At first only a node whose ports did not answer counted as silent. A tester, a model, drained a paused process, whose ports still take connections. It counted as gone, the order did not finalize, and its keys paid
 twice. Now every node that is gone counts, unless it refuses on both ports or answers the survivor (`ForcedQuorumOrdersTest.aRemovedNodeThatIsPausedIsGoneAndSilent`).
 
-**A story that no order allows.** `ForcedQuorumTest.aClusterAtVersion4IsMended` still wakes a paused node in a cluster that stays at version 4. About one seed in some thousands then meets a 503, as 1989 did: the node begins a needless
-mending, which ends by itself. The same seed passes when the order finalizes, as a real one does.
+**A story that no order allows.** `ForcedQuorumTest.aClusterAtVersion4IsMended` still wakes a paused node in a cluster that stays at version 4. That found [a needless mending](woken-mover-begins-mending.md).
 
 **What was turned down.** Waiting for the operator's `finalize` would keep the shard down until its lost nodes had been replaced. Having a node notice its own pause does not cover 0.4.0, or a pause between the look and the send.

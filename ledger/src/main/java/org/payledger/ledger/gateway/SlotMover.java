@@ -89,7 +89,14 @@ final class SlotMover {
                 ? completedFuture(accept)
                 : calls.relay(move.target(), since, onlyIfDone).thenCompose(reply -> reply instanceof Reply.Ok
                         ? completedFuture(onlyIfDone)
-                        : handOnMending(accept, target)));
+                        : requireUnmended(move.source()).thenCompose(_ -> handOnMending(accept, target))));
+    }
+
+    /** Cluster version 4 has no password that would tell a node that it has been paused for a whole mending. */
+    private CompletableFuture<?> requireUnmended(int shard) {
+        return Mender.hasMended(calls, shard).thenAccept(isMended -> {
+            if (isMended) throw Unavailable.outdated();
+        });
     }
 
     /**

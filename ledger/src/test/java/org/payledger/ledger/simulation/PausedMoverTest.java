@@ -1,0 +1,35 @@
+package org.payledger.ledger.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.payledger.ledger.gateway.Gateway;
+import org.payledger.ledger.gateway.Janitor;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.shard.RuleVersion;
+
+/** At cluster version 4, a node that drives a move is paused as the source is forced, and wakes once that has been mended. */
+final class PausedMoverTest extends ForcedLedger {
+    static IntStream pauses() {
+        return IntStream.range(0, 30).map(step -> 400 * step);
+    }
+
+    @ParameterizedTest
+    @MethodSource("pauses")
+    void itBeginsNoNeedlessMending(int pausedAfterMicros) {
+        open(RuleVersion.V0_4);
+        PausingPort port = new PausingPort(world);
+        int slot = SlotMap.slotOf(shop);
+        new Gateway(port, world.rules, world::map).moveSlots(slot, slot + 1, THIRD);
+        world.pass(pausedAfterMicros);
+        port.pause();
+        loser.loseAllBut(surviving);
+        mend();
+        port.resume();
+        world.pass(SECOND);
+        assertThat(world.await(Janitor.unmended(gateway, world.shards.size(), false))).isEmpty();
+        assertThat(balance(shop)).isZero();
+    }
+}
