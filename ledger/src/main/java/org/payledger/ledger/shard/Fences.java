@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.protocol.Aid;
@@ -11,6 +12,7 @@ import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.protocol.Doubt;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
@@ -47,6 +49,11 @@ final class Fences {
     /** Whether the shard that a store belongs to has itself been forced, under cluster version 4 or later. */
     static boolean wasForced(Store store) {
         return read(new Rows<>(store, Table.REGISTERS, Stored.class)).everyClaimBefore > 0;
+    }
+
+    static boolean existIn(StoreReader view) {
+        byte[] row = view.get(Table.REGISTERS, RowKeys.FENCES);
+        return row != null && !Codec.of(Stored.class).decode(row).all.isEmpty();
     }
 
     private static Stored read(Rows<Stored> rows) {

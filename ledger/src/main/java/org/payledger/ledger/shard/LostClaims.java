@@ -17,6 +17,7 @@ import org.payledger.ledger.protocol.Move;
 import org.payledger.ledger.protocol.Parcel;
 import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
 
 /**
@@ -61,6 +62,11 @@ public final class LostClaims {
                 : Mended.count(mended) != state.forcedQuorums;
         if (state.forcedQuorums > 0) rows.put(RowKeys.DOUBT, new Stored(0, state.doubt));
         if (isDue || mended.version() > 0) registers.set(Mended.set(mended, isDue ? Mended.DUE : 0));
+    }
+
+    /** Whether any shard may have rebuilt claims from the results in these rows. It puts up a fence there first. */
+    public static boolean wereSearchedFor(StoreReader view) {
+        return Fences.existIn(view);
     }
 
     /** Notes in a backup's rows that what followed its time has been lost. */

@@ -140,7 +140,7 @@ final class Desk implements AutoCloseable {
                 yield progress(shard, inspection(job, shard));
             }
             case Question.Conclude(long job, int shard, long keyHorizon) -> {
-                inspection(job, shard).conclude(keyHorizon);
+                inspection(job, shard).conclude(keyHorizon, steps);
                 yield progress(shard, inspection(job, shard));
             }
             case Question.Report(long job) -> report(job);

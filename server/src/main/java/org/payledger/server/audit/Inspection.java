@@ -147,8 +147,11 @@ final class Inspection {
         inView(view -> keys.match(view, resultKeys));
     }
 
-    void conclude(long latestHorizon) {
-        inView(view -> keys.conclude(view, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings));
+    void conclude(long latestHorizon, Executor workers) {
+        start(workers, () -> {
+            keys.findRepeats(new RepeatedKeys(step -> inView(step::accept)));
+            inView(view -> keys.conclude(view, surelyRetainedAfter(Math.max(keyHorizon, latestHorizon)), findings));
+        });
     }
 
     /**

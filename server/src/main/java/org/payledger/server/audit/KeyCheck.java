@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Claim;
 import org.payledger.ledger.shard.ClaimRow;
 import org.payledger.ledger.shard.KeyResult;
+import org.payledger.ledger.shard.LostClaims;
 import org.payledger.ledger.shard.RowKeys;
 import org.payledger.ledger.store.StoreReader;
 import org.payledger.ledger.store.Table;
@@ -25,6 +27,7 @@ import org.payledger.ledger.store.Table;
 /**
  * Shows that no key was paid twice. A key has one claim, on its slot's owner, and a claim leads to at most one
  * transaction. So it is enough that some claim leads to every keyed transaction: a second payment would be left over.
+ * Only a mending can give a key more claims, which {@link RepeatedKeys} sees through.
  * This holds one bit for each of a shard's records whose key is still retained.
  */
 final class KeyCheck {
@@ -36,7 +39,14 @@ final class KeyCheck {
     private static final int PAGE_BITS = 20;
     private static final int MAX_NAMED = 100;
 
+    /**
+     * @param position of the transaction that a claim led to on its executing shard, or 0
+     * @param isUnconfirmed whether the claim is in the slot of a tag that the result does not tell
+     */
+    private record Match(long position, boolean isUnconfirmed) {}
+
     private final long retainedAfter;
+    private final Map<Long, BitSet> suspects = new HashMap<>();
     private final TreeMap<Long, BitSet> unclaimed = new TreeMap<>();
     private long keyed;
 
@@ -81,7 +91,7 @@ final class KeyCheck {
                 false;
         };
         if (!needsKey || time <= retainedAfter) return;
-        unclaimed.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(bit(position));
+        set(unclaimed, position);
         keyed++;
     }
 
@@ -91,16 +101,27 @@ final class KeyCheck {
 
     /** Strikes off the transactions that these claims led to. Several threads may call it. */
     void match(StoreReader view, byte[] resultKeys) {
-        long[] positions = IntStream.range(0, resultKeys.length / SENT_BYTES)
+        boolean mayBeRebuilt = LostClaims.wereSearchedFor(view);
+        List<Match> matches = IntStream.range(0, resultKeys.length / SENT_BYTES)
                 .mapToObj(i -> Arrays.copyOfRange(resultKeys, i * SENT_BYTES, (i + 1) * SENT_BYTES))
-                .sorted(Arrays::compareUnsigned)
-                .mapToLong(claim -> positionOf(view, claim)).toArray();
+                .sorted(Arrays::compareUnsigned).map(claim -> matchOf(view, claim)).toList();
         synchronized (this) {
-            for (long position : positions) {
-                BitSet page = unclaimed.get(position >> PAGE_BITS);
-                if (page != null) page.clear(bit(position));
+            for (Match match : matches) {
+                BitSet page = unclaimed.get(match.position >> PAGE_BITS);
+                if (page == null) continue;
+                page.clear(bit(match.position));
+                if (mayBeRebuilt && match.isUnconfirmed) set(suspects, match.position);
             }
         }
+    }
+
+    /** Takes back the older of any two transactions that had the same key. It follows the last {@link #match}. */
+    synchronized void findRepeats(RepeatedKeys repeats) {
+        if (suspects.isEmpty()) return;
+        repeats.find(position -> {
+            BitSet page = suspects.get(position >> PAGE_BITS);
+            return page != null && page.get(bit(position));
+        }, (suspect, other) -> set(unclaimed, Math.min(suspect, other)));
     }
 
     /** Leaves out what is no later than a time, since those keys may have expired while the check ran. */
@@ -113,15 +134,22 @@ final class KeyCheck {
                         "is not the result of any key, so it may be a key's second payment"));
     }
 
-    /** The transaction that a claim led to on its executing shard, or 0. */
-    private static long positionOf(StoreReader view, byte[] claim) {
+    private static Match matchOf(StoreReader view, byte[] claim) {
         byte[] key = Arrays.copyOf(claim, RESULT_KEY_BYTES);
-        byte[] result = view.get(Table.RESULTS, key);
-        if (result != null) return RESULT.decode(result).position();
         ByteBuffer sent = ByteBuffer.wrap(claim);
-        byte[] row = view.get(Table.CLAIMS,
-                RowKeys.key(new KeyHash(sent.getChar(RESULT_KEY_BYTES), RowKeys.digestOf(key))));
-        return row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong());
+        KeyHash hash = new KeyHash(sent.getChar(RESULT_KEY_BYTES), RowKeys.digestOf(key));
+        byte[] stored = view.get(Table.RESULTS, key);
+        if (stored != null) {
+            KeyResult result = RESULT.decode(stored);
+            return new Match(result.position(),
+                    result instanceof KeyResult.Posted && hash.slot() != KeyHash.untaggedSlot(hash.digest()));
+        }
+        byte[] row = view.get(Table.CLAIMS, RowKeys.key(hash));
+        return new Match(row == null ? 0 : ClaimRow.CODEC.decode(row).positionFor(sent.getLong()), false);
+    }
+
+    private static void set(Map<Long, BitSet> pages, long position) {
+        pages.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(bit(position));
     }
 
     private static int bit(long position) {

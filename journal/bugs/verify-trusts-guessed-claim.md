@@ -1,0 +1,16 @@
+# `verify` exited 0 although a key had made two refunds
+
+**Found by** the tester of the fix for rival survivors, a model, together with [the second refunds](walk-guesses-tag-of-refund.md).
+
+**How it showed.** 35 refunds had been made twice after a second forced quorum, and `verify` called the ledger correct.
+
+**Cause.** The check relies on a key having one claim. A mending gives a result that does not tell its tag a claim in each slot that it might have. Such a claim led to the first refund, and the true one to the second, so neither was left over.
+
+**Fix.** On a shard that a mending has searched, the check notes each transaction that a claim leads to in a tag's slot which the result does not confirm. It then looks through the shard's results for another transaction of the same key (`RepeatedKeys`).
+A refund, void or reversal is always made on the shard of what it names.
+
+**Test.** `RepeatedKeysTest`.
+
+**Cost.** A ledger that was never forced pays nothing. Any other reads a shard's keys again for each 200,000 such transactions.
+
+**What stays.** By the code, a guessed claim still hides a second payment on another shard of a key from before 0.4.0, or of a tagged key whose slot has moved.
