@@ -7,7 +7,7 @@ second ones, and sending the 60 again paid 23 of them twice.
 
 **Cause.** A forced shard executes no claim from before its loss, so the first resending renewed those that were on other shards. A result is filed under its claim's time, and nothing led the renewed claims back to the results that returned.
 
-**Fix.** The mending goes through all of the shard's results, and gives each to its key's owner if that has no claim, or one with no result (`StrayResults`). Keys that may have expired are left alone. The shard executes nothing meanwhile.
+**Fix.** The mending goes through all of the shard's results, and gives each to its key's owner if that has no claim, or one with no result (`StrayResults`). Keys that have expired are left alone. The shard executes nothing meanwhile.
 At version 4, which has no such command, it lists the matter and waits for `finalize`. The walk is skipped only on evidence that there was no rival (`Rivals`).
 
 **What failed.** At first the walk was made only if a rival's fence was seen, and it passed over keys with no claim. A tester of that fix, a model, made keys pay twice in four ways: the other shard was added after the rival's mending, had

@@ -1,13 +1,24 @@
-# The walk over a forced shard's results guesses the tags of refunds, voids and reversals
+# The walk over a forced shard's results guessed the tags of refunds, voids and reversals
 
-**Found by** the tester of the fix for rival survivors, a model. It is open, and that fix caused it.
+**Found by** the tester of the fix for rival survivors, a model. That fix caused it, and no release had it.
 
-**How it showed.** After a second forced quorum, on a leader with refunds among its last entries, all 35 were made twice, and `verify` exited 0. After one ordinary forced quorum at version 4, a shard with a tagged refund, void or reversal
-answered 503 until `finalize`.
+**How it showed.** After a second forced quorum, on a leader with refunds among its last entries, all 35 were made twice, and [`verify` exited 0](verify-trusts-guessed-claim.md). After one ordinary forced quorum at version 4, a shard with a tagged refund, void or reversal
+answered 503 until `finalize`. So did one with a tagged key of 0.3.0.
 
-**Cause.** Those transactions bear no key prefix in any release, and `ImpliedClaims` takes that to mean that they are from before 0.4.0. The search for lost claims then gives them guessed claims, which make `hasOwnTag` skip a plain key. A tag that is
-none of the entries' accounts is taken for no tag. Why `verify` is silent has not been traced.
+**Cause.** Those transactions bear no key prefix in any release, and `ImpliedClaims` took that to mean that they were from before 0.4.0. The search for lost claims then gave them guessed claims in their accounts' slots, which made the walk take a plain key for a tagged one
+and skip it. A tag that was none of the accounts was taken for no tag, so the walk missed a claim that had never been made.
 
-**Fix.** None has been tried. The fix that caused it stays, since without it four kinds of story pay keys twice.
+**Fix.** The walk no longer guesses.
 
-**Test.** `GuessedTagTest.alsoIfItIsNotKnownToHaveBeenCommitted`, which is expected to fail. The wait has shown only on real nodes: three scripted stories with a tagged reversal all mended.
+- It takes the slot from the transaction's prefix where there is one. Otherwise it first asks where a plain key's claim would be.
+- If none is there, it looks for the key among the shard's own claims. A result omits its tag only if the slot was that shard's, and a shard keeps the claims of slots that have left. Only a key that is in neither place has lost its claim.
+- The search makes no guesses in its accounts' slots for a forced shard's own results. It dates a refund, void or reversal by the prefix of what that names.
+
+**What failed.** Three scripted stories had not shown the wait, since their keys were so recent that the search gave them a claim in the plain slot. The test now lets every shard's clock pass the key first.
+
+**Tests.** `GuessedTagTest`, and `ForcedQuorumTest.refundsAndTaggedKeysPayOnce` and `alsoAfterARival`. On real processes, with data of 0.3.0 and of 0.4.0, both shards mend at version 4 and replay 192 tagged keys.
+
+**Cost.** The walk reads the shard's claims once more for each 100,000 results that have no claim in the plain slot.
+
+**What stays.** A result of 0.2.0 whose tag was on another shard has its tag nowhere on its own, so at version 4 its shard still waits for `finalize`. By the code, guesses that 0.4.0 made, or that came with a move, can still mislead the walk. That takes a rival, and the
+loss of the true claim on another shard too.

@@ -2,12 +2,19 @@ package org.payledger.ledger.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.payledger.ledger.model.Anomaly;
+import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Ids;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.LedgerRules;
@@ -27,12 +34,17 @@ import org.payledger.ledger.protocol.Reply;
  * result may have been missing, so that its claim was renewed or lost. After a failure that walk goes on from where it was.
  */
 final class StrayResults {
+    private static final int MOST_UNCLAIMED = 100_000;
+    private static final int ADOPTED_AT_ONCE = 1000;
+
     private final Calls calls;
     private final int shard;
     private final LedgerRules rules;
     private final LostTime lostTime;
     /** The cursor of each walk that has begun. */
     private final Map<Doubt, byte[]> cursors = new HashMap<>();
+    /** Results that tell no tag, and have no claim where a key without one would. */
+    private final Set<Parcel.OfClaim> unclaimed = new LinkedHashSet<>();
     /** A shard with no password is at cluster version 4, where no owner can take a claim. */
     private boolean canAdopt;
 
@@ -52,6 +64,7 @@ final class StrayResults {
 
     void startAgain() {
         cursors.clear();
+        unclaimed.clear();
     }
 
     private CompletableFuture<Boolean> ofSentSlots() {
@@ -77,37 +90,97 @@ final class StrayResults {
                 cursor -> calls.read(shard, new Query.ImpliedClaims(covered, until, cursor)).thenCompose(reply -> {
                     cursors.put(covered, cursor);
                     Reply.Parcels page = (Reply.Parcels) reply;
-                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel))
-                            .thenApply(_ -> Optional.of(page.cursor()).filter(next -> next.length > 0));
+                    boolean isLast = page.cursor().length == 0;
+                    return Futures.all(page.parcels(), parcel -> adopt((Parcel.OfClaim) parcel, true))
+                            .thenCompose(_ -> isLast || unclaimed.size() >= MOST_UNCLAIMED
+                                    ? adoptUnclaimed()
+                                    : completedFuture(true))
+                            .thenApply(_ -> isLast ? Optional.empty() : Optional.of(page.cursor()));
                 }));
     }
 
-    /** A key that may have expired is left free, or to its next use. */
-    private CompletableFuture<Reply> adopt(Parcel.OfClaim own) {
-        long endOfLife = own.claim().time() + rules.keyLifeMicros();
+    /** Each is of a tagged key if this shard has a claim that says so. Otherwise its claim was lost. */
+    private CompletableFuture<Boolean> adoptUnclaimed() {
+        if (unclaimed.isEmpty()) return completedFuture(true);
+        List<Parcel.OfClaim> all = List.copyOf(unclaimed);
+        return tagsOf(all).thenCompose(tags -> Futures.loop(0, from -> {
+            int to = Math.min(from + ADOPTED_AT_ONCE, all.size());
+            return Futures.all(all.subList(from, to), own -> Futures
+                    .all(tags.getOrDefault(own.key().digest(), List.of(own.key())),
+                            key -> adopt(new Parcel.OfClaim(key, own.claim()), false))
+                    .thenApply(_ -> unclaimed.remove(own)))
+                    .thenApply(_ -> Optional.of(to).filter(next -> next < all.size()));
+        }));
+    }
+
+    private CompletableFuture<Map<Digest, List<KeyHash>>> tagsOf(List<Parcel.OfClaim> results) {
+        Set<Digest> wanted = results.stream().map(own -> own.key().digest()).collect(Collectors.toSet());
+        Map<Digest, List<KeyHash>> tags = new HashMap<>();
+        Doubt everySlot = new Doubt(shard, Doubt.OWN_TAGS, 0, allOf(shard), null);
+        return Futures.loop(new byte[0],
+                cursor -> calls.read(shard, new Query.ImpliedClaims(everySlot, 0, cursor)).thenApply(reply -> {
+                    Reply.Parcels page = (Reply.Parcels) reply;
+                    page.parcels().stream().map(parcel -> ((Parcel.OfClaim) parcel).key())
+                            .filter(key -> wanted.contains(key.digest()))
+                            .forEach(key -> tags.computeIfAbsent(key.digest(), _ -> new ArrayList<>()).add(key));
+                    return Optional.of(page.cursor()).filter(next -> next.length > 0);
+                })).thenApply(_ -> tags);
+    }
+
+    /** A key that has expired is left free, or to its next use. */
+    private CompletableFuture<Reply> adopt(Parcel.OfClaim own, boolean mayHideATag) {
         return calls.atOwner(own.key().slot(), owner -> claimOn(owner, own.key())).thenCompose(reply -> {
-            if (!(reply instanceof Reply.Claimed claim))
-                return calls.clock() > endOfLife ? completedFuture(reply) : replace(own, 0);
-            if (claim.time() == own.claim().time() || claim.time() > endOfLife) return completedFuture(Reply.OK);
-            return calls.read(claim.shard(), new Query.FindKey(own.key(), claim.time())).thenCompose(
-                    result -> switch (result) {
+            if (!(reply instanceof Reply.Claimed claim)) return ifAlive(own, calls.clock(), () -> {
+                if (!mayHideATag || own.key().slot() != KeyHash.untaggedSlot(own.key().digest()))
+                    return replace(own, 0);
+                unclaimed.add(own);
+                return completedFuture(Reply.OK);
+            });
+            if (claim.time() == own.claim().time()) return completedFuture(Reply.OK);
+            return ifAlive(own, claim.time(), () -> calls
+                    .read(claim.shard(), new Query.FindKey(own.key(), claim.time()))
+                    .thenCompose(result -> switch (result) {
                         case Reply.Absent _ -> replace(own, claim.time());
                         case Reply.Found(Tracked other) -> listIfPaidTwice(own, other.recorded());
+                        case Reply.Refused _ -> listIfPaidAfterAll(own, claim.time());
                         default -> completedFuture(result);
-                    });
+                    }));
         });
+    }
+
+    /** Downtime does not age a key, so only its owner knows whether it has outlived the calendar. */
+    private CompletableFuture<Reply> ifAlive(Parcel.OfClaim own, long time, Supplier<CompletableFuture<Reply>> action) {
+        if (time <= own.claim().time() + rules.keyLifeMicros()) return action.get();
+        if (!canAdopt) return completedFuture(Reply.OK);
+        Query ofItsTime = new Query.FindKey(own.key(), own.claim().time());
+        return calls
+                .atOwner(own.key().slot(), owner -> claimOn(owner, own.key())
+                        .thenCompose(reply -> reply instanceof Reply.Claimed || reply instanceof Reply.Absent
+                                ? calls.read(owner, ofItsTime)
+                                : completedFuture(reply)))
+                .thenCompose(reply -> reply instanceof Reply.Forgotten ? completedFuture(reply) : action.get());
     }
 
     /** Both may have been acknowledged, so neither can be taken back unasked. */
     private CompletableFuture<Reply> listIfPaidTwice(Parcel.OfClaim own, Recorded other) {
+        return list(own, other.time(), first -> !first.id().equals(other.id()),
+                "paid again, as " + new Ids(rules).format(other) + "; reverse or refund one of them");
+    }
+
+    private CompletableFuture<Reply> listIfPaidAfterAll(Parcel.OfClaim own, long refused) {
+        return list(own, refused, _ -> true, "been refused; reverse or refund it, unless its sender still wants it");
+    }
+
+    /** @param otherTime that of the key's other outcome, which may be from an earlier use */
+    private CompletableFuture<Reply> list(Parcel.OfClaim own, long otherTime, Predicate<Recorded> differs,
+            String outcome) {
         return calls.read(shard, new Query.FindKey(own.key(), own.claim().time())).thenCompose(reply -> {
-            if (!(reply instanceof Reply.Found(Tracked first)) || first.recorded().id().equals(other.id())
-                    || own.claim().time() - other.time() > rules.retentionMicros())
+            if (!(reply instanceof Reply.Found(Tracked first)) || !differs.test(first.recorded())
+                    || own.claim().time() - otherTime > rules.retentionMicros())
                 return completedFuture(reply);
-            Ids ids = new Ids(rules);
-            return calls.write(shard, new Command.Flag(Anomaly.Kind.CONTRADICTION, ids.format(first.recorded()),
-                    "a forced quorum brought it back after its key had paid again, as " + ids.format(other)
-                            + "; reverse or refund one of them"));
+            return calls.write(shard, new Command.Flag(Anomaly.Kind.CONTRADICTION,
+                    new Ids(rules).format(first.recorded()),
+                    "a forced quorum brought it back after its key had " + outcome));
         });
     }
 

@@ -14,8 +14,10 @@ import org.payledger.ledger.model.SlotMap;
  * @param id differs between any two doubts, even those of rival survivors or on either side of a restore
  */
 public record Doubt(int shard, int forcedQuorums, long after, SlotMap slots, @Since(5) @Nullable Long id) {
-    /** Stands for the count when a shard searches its own results. It then wants each claim only in its key's true slot. */
+    /** Stands for the count when a shard searches its own results. One that tells no tag is given as that of a key with none. */
     public static final int OWN_RESULTS = Integer.MAX_VALUE;
+    /** Stands for the count when a shard searches its own claims for those of tagged keys. */
+    public static final int OWN_TAGS = OWN_RESULTS - 1;
 
     public boolean covers(int slot) {
         return slots.shardOf(slot) == shard;

@@ -44,13 +44,13 @@ final class ImpliedClaims {
             return new Reply.Parcels(List.of(), RowKeys.FIRST);
         }
         long after = fences.searchAfter(query.doubt());
+        if (query.doubt().forcedQuorums() == Doubt.OWN_TAGS) return tagged(query.cursor());
         if (query.cursor().length > 0 && query.cursor().length != RowKeys.RESULT_BYTES) {
             return postedAtOnce(query, after);
         }
         byte[] from = query.cursor().length > 0 ? query.cursor() : RowKeys.result(after + 1, new Digest(0, 0));
         Rows.Page<KeyResult> page = keys.results.page(from, key -> claimTimeOf(key) <= query.until(), RESULTS_PER_PAGE);
         List<Parcel> claims = new ArrayList<>();
-        // Transactions bear their key's prefix from 0.4.0 on.
         long firstWithPrefix = Long.MAX_VALUE;
         for (Rows.Row<KeyResult> row : page.rows()) {
             Digest key = RowKeys.digestOf(row.key());
@@ -66,17 +66,16 @@ final class ImpliedClaims {
             int slot = row.value() instanceof KeyResult.Tagged tagged ? tagged.slot() : KeyHash.untaggedSlot(key);
             if (position > firstWithPrefix && !query.doubt().covers(slot)) continue;
             Recorded recorded = journal.read(position);
-            if (recorded.transaction().keyPrefix() != KeyHash.NO_PREFIX) {
-                firstWithPrefix = Math.min(firstWithPrefix, position);
-            }
+            if (showsAPrefix(recorded)) firstWithPrefix = Math.min(firstWithPrefix, position);
             if (query.doubt().forcedQuorums() == Doubt.OWN_RESULTS) {
-                if (query.doubt().covers(slot)
-                        && (row.value() instanceof KeyResult.Tagged || !hasOwnTag(recorded, key)))
-                    claims.add(claimOf(row, slot, recorded));
+                long prefix = recorded.transaction().keyPrefix();
+                int told = prefix == KeyHash.NO_PREFIX ? slot : KeyHash.slotOf(prefix);
+                if (query.doubt().covers(told)) claims.add(claimOf(row, told, recorded));
                 continue;
             }
             // Before 0.3.0 no result kept its slot. Nothing looks for a claim in a slot that is not its key's.
-            IntStream tags = position < firstWithPrefix
+            // The forced shard has the claims that came before its own results, and learns their tags from them.
+            IntStream tags = position < firstWithPrefix && query.doubt().shard() != territory.shard
                     ? recorded.entries().stream().map(Entry::account).mapToInt(SlotMap::slotOf)
                     : IntStream.empty();
             boolean mayHaveAnyTag = position < firstWithPrefix && row.value() instanceof KeyResult.Posted
@@ -95,13 +94,14 @@ final class ImpliedClaims {
                 new Claim(fingerprintOf(result.value(), recorded, key, time), territory.shard, time));
     }
 
-    /** A result does not keep a slot that was this shard's. Its claim is then among this shard's rows. */
-    private boolean hasOwnTag(Recorded recorded, Digest key) {
-        long prefix = recorded.transaction().keyPrefix();
-        return prefix != KeyHash.NO_PREFIX
-                ? KeyHash.slotOf(prefix) != KeyHash.untaggedSlot(key)
-                : recorded.entries().stream().map(entry -> new KeyHash(SlotMap.slotOf(entry.account()), key))
-                        .anyMatch(tagged -> keys.claims.get(RowKeys.key(tagged)) != null);
+    /** Refunds, voids and reversals bear no prefix in any release, but what they name does from 0.4.0 on. */
+    private static boolean showsAPrefix(Recorded recorded) {
+        return KeyHash.NO_PREFIX != switch (recorded.cause()) {
+            case Cause.Refund refund -> refund.payment().keyPrefix();
+            case Cause.HoldEnd end -> end.hold().keyPrefix();
+            case Cause.Reversal reversal -> reversal.reverses().keyPrefix();
+            default -> recorded.transaction().keyPrefix();
+        };
     }
 
     /** After the results come the claims that are their own results, in slots that this shard once owned. */
@@ -127,6 +127,19 @@ final class ImpliedClaims {
             }
         }
         return new Reply.Parcels(claims, page.next().length > 0 ? page.next() : RowKeys.slot(end));
+    }
+
+    /** A result does not keep a slot that was this shard's. Its claim is then among this shard's rows, even if the slot has left. */
+    private Reply tagged(byte[] cursor) {
+        Rows.Page<ClaimRow> page = keys.claims.page(cursor, key -> RowKeys.slotOf(key) < SlotMap.SLOTS,
+                RESULTS_PER_PAGE);
+        List<Parcel> claims = new ArrayList<>();
+        for (Rows.Row<ClaimRow> row : page.rows()) {
+            KeyHash key = RowKeys.keyOf(row.key());
+            if (key.slot() != KeyHash.untaggedSlot(key.digest()))
+                claims.add(new Parcel.OfClaim(key, row.value().claim()));
+        }
+        return new Reply.Parcels(claims, page.next());
     }
 
     private Digest fingerprintOf(KeyResult result, Recorded recorded, Digest key, long claimTime) {

@@ -121,7 +121,7 @@ final class KeyedOrders {
 
     Reply restate(Command.Restate command) {
         KeyHash key = command.key();
-        KeyResult result = keys.result(key, command.claimTime());
+        KeyResult result = keys.forgotten(command.claimTime()) ? null : keys.result(key, command.claimTime());
         if (result == null) return Reply.ABSENT;
         keys.results.put(RowKeys.result(header.clock, key.digest()),
                 result instanceof KeyResult.Posted(long position)

@@ -107,6 +107,19 @@ final class ForcedQuorumTest {
         tell(seeds(SEEDS / 2), seed -> new LossStory(2 * seed, false).runWithRivals());
     }
 
+    @Test
+    void refundsAndTaggedKeysPayOnce() {
+        play(seeds(SEEDS / 2), seed -> {
+            LossStory story = new LossStory(seed, seed % 4 == 3).withRefundsAndTags();
+            return seed % 3 == 0 ? story.atVersion4() : story.withDeposedLeaders();
+        });
+    }
+
+    @Test
+    void alsoAfterARival() {
+        tell(seeds(SEEDS / 2), seed -> new LossStory(2 * seed, false).withRefundsAndTags().runWithRivals());
+    }
+
     private static LongStream seeds(long count) {
         return LongStream.range(FIRST, FIRST + count);
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -14,40 +16,123 @@ import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
+import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.RuleVersion;
 
-/** Refunds, voids and reversals do not bear their key's prefix, so the walk over a forced shard's results must guess its tag. */
+/** Refunds, voids, reversals and all transactions from before 0.4.0 do not tell their key's tag, and a mending must not guess it. */
 final class GuessedTagTest extends ForcedLedger {
+    enum Kind {
+        REFUND, VOID, REVERSAL
+    }
+
+    private final String cy = account("cy", LOSER);
+    private final String basket = account("basket", LOSER);
+    private final String tagged = name("{" + basket + "}",
+            text -> world.genesis
+                    .shardOf(KeyHash.untaggedSlot(KeyHash.of(Hashes.sha256(), text).digest())) == SURVIVOR);
+
     @Test
     void aRefundThatARivalMadeAgainIsReplayed() {
-        assertRefundedOnce(false);
+        assertRefundedOnce(RuleVersion.LATEST, false, false);
     }
 
-    @Test
-    @ExpectedToFail(value = "a guessed claim makes its key look tagged", withExceptions = AssertionError.class)
-    void alsoIfItIsNotKnownToHaveBeenCommitted() {
-        assertRefundedOnce(true);
+    @ParameterizedTest
+    @CsvSource({"V0_3,false", "V0_3,true", "V0_5,false", "V0_5,true"})
+    void alsoIfItIsNotKnownToHaveBeenCommitted(RuleVersion ofThePayment, boolean losesTheClaim) {
+        assertRefundedOnce(ofThePayment, true, losesTheClaim);
     }
 
-    private void assertRefundedOnce(boolean isInTheTail) {
+    /** The tag is none of the accounts. All shards are forced, as when two of three nodes are lost, so no rival is ruled out. */
+    @ParameterizedTest
+    @CsvSource({"REFUND,V0_3", "REFUND,V0_4", "VOID,V0_3", "VOID,V0_4", "REVERSAL,V0_3", "REVERSAL,V0_4"})
+    void aTaggedKeyKeepsNoShardWaitingAtVersion4(Kind kind, RuleVersion madeBy) {
+        open(madeBy);
+        Order order = prepare(kind);
+        TransactionId made = inTwoSteps(order);
+        world.follow(RuleVersion.V0_4);
+        forceAllLater();
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString()).doesNotContain("STRANDED_SLOTS");
+        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
+        assertThat(applied(tagged, order)).isEqualTo(made);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norIsItClaimedInAnotherSlotAtVersion5(Kind kind) {
         open(RuleVersion.LATEST);
-        String cy = account("cy", LOSER);
+        inTwoSteps(prepare(kind));
+        forceAllLater();
+        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
+        assertThat(loser.commands()).noneMatch(Command.Restate.class::isInstance);
+    }
+
+    /** The slot left, the rival renewed the claim there, and the slot returned. Only that claim still tells the tag. */
+    @ParameterizedTest
+    @EnumSource
+    void aTaggedKeyThatARivalRenewedLeadsToItsFirstResult(Kind kind) {
+        open(RuleVersion.LATEST);
+        Order order = prepare(kind);
+        TransactionId made = inTwoSteps(order);
+        int unexecuted = loser.entries() - 1;
+        Runnable forceTheRival = loser.keepRival();
+        loser.loseAllBut(unexecuted);
+        mend();
+        move(SlotMap.slotOf(basket), THIRD);
+        assertThat(applied(tagged, order)).isNotEqualTo(made);
+        move(SlotMap.slotOf(basket), LOSER);
+        forceTheRival.run();
+        mend();
+        mend();
+        assertThat(applied(tagged, order)).isEqualTo(made);
+    }
+
+    /** No search for lost claims goes back as far as the key. */
+    private void forceAllLater() {
+        mend();
+        world.shards.forEach(shard -> shard.loseAllBut(shard.entries()));
+        mend();
+    }
+
+    /** A gateway takes two steps while the cluster grows, and the result then has a row of its own. */
+    private TransactionId inTwoSteps(Order order) {
+        node.grown = world.map;
+        TransactionId made = applied(tagged, order);
+        node.grown = null;
+        return made;
+    }
+
+    private Order prepare(Kind kind) {
         world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
-        TransactionId paid = applied(key, new Order.Payment(cy, shop, 100, 0, USD, Metadata.NONE));
-        world.await(gateway.notify(paid, Fact.SUCCEEDED));
+        return switch (kind) {
+            case REFUND -> {
+                TransactionId paid = applied(key, new Order.Payment(cy, shop, 100, 0, USD, Metadata.NONE));
+                world.await(gateway.notify(paid, Fact.SUCCEEDED));
+                yield new Order.Refund(paid, "", 10, Metadata.NONE);
+            }
+            case VOID -> new Order.Release(applied(key, new Order.Hold(cy, shop, 100, USD, 3600, Metadata.NONE)));
+            case REVERSAL -> new Order.Reversal(applied(key, deposit), Metadata.NONE);
+        };
+    }
+
+    private void assertRefundedOnce(RuleVersion ofThePayment, boolean isInTheTail, boolean losesTheClaim) {
+        open(ofThePayment);
+        Order refund = prepare(Kind.REFUND);
+        world.follow(RuleVersion.LATEST);
         world.pass(SECOND);
         long committed = world.await(gateway.tick(LOSER));
         world.pass(SECOND);
         surviving = loser.entries();
+        int unclaimed = world.shards.get(SURVIVOR).entries();
         String plain = name("refund",
                 text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == SURVIVOR);
-        Order refund = new Order.Refund(paid, "", 10, Metadata.NONE);
-        applied(plain, refund);
+        TransactionId made = applied(plain, refund);
         Runnable forceTheRival = loser.keepRival();
         loser.loseAllBut(surviving);
+        if (losesTheClaim) world.shards.get(SURVIVOR).loseAllBut(unclaimed);
         mend();
-        applied(plain, refund);
+        if (!losesTheClaim) applied(plain, refund);
         forceTheRival.run();
         List<Janitor> janitors = new ArrayList<>(janitors());
         if (isInTheTail) {
@@ -56,7 +141,7 @@ final class GuessedTagTest extends ForcedLedger {
             janitors.get(LOSER).noteSoundUntil(committed);
         }
         tend(janitors);
-        applied(plain, refund);
+        assertThat(applied(plain, refund)).isEqualTo(made);
         assertThat(balance(shop)).isEqualTo(90);
     }
 }

@@ -68,6 +68,7 @@ final class LossStory {
     boolean restoring;
     boolean pausing;
     boolean oldMoves;
+    boolean refunding;
     boolean finalizedThroughout = true;
 
     LossStory(long seed, boolean restless) {
@@ -124,6 +125,12 @@ final class LossStory {
         return this;
     }
 
+    /** Some requests are refunds, and some keys have a tag, which may be none of their accounts. */
+    LossStory withRefundsAndTags() {
+        refunding = true;
+        return this;
+    }
+
     LossStory withOldMoves() {
         oldMoves = true;
         world.follow(RuleVersion.V0_3);
@@ -153,6 +160,7 @@ final class LossStory {
             if (restoring) restore();
             sweep(moving ? 12 : 4);
             if (isListed("cluster finalize")) {
+                assertThat(refunding && !deposing).as("waits with no cause").isFalse();
                 world.follow(RuleVersion.LATEST);
                 sweep(4);
             }
@@ -254,7 +262,8 @@ final class LossStory {
     }
 
     static boolean isKeyed(Transaction made) {
-        return made.cause() instanceof Cause.Payment || made.cause() instanceof Cause.Transfer;
+        return made.cause() instanceof Cause.Payment || made.cause() instanceof Cause.Transfer
+                || made.cause() instanceof Cause.Refund;
     }
 
     /** Sets the next order apart from all others. */
@@ -368,7 +377,9 @@ final class LossStory {
                 // A payment that was lost takes no fact until it has been sent again.
                 TransactionId id = pick(payments).id();
                 if (world.await(gateway.find(id)).isEmpty()) continue;
-                world.await(gateway.notify(id, new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
+                if (refunding) submit(new Order.Refund(id, "", 1, label()));
+                else
+                    world.await(gateway.notify(id, new Fact(Fact.Type.DISPUTE_LOST, "d", amount)));
             } else if (submit(new Order.Payment(pick(BusyLedger.CUSTOMERS), merchant, amount, 3, USD,
                     label())) instanceof Outcome.Applied<Recorded> paid) {
                 payments.add(paid.value());
@@ -470,7 +481,10 @@ final class LossStory {
     }
 
     String remember(Order order) {
-        String key = "key-" + sent.size();
+        String tag = refunding
+                ? pick(List.of("", "{" + pick(BusyLedger.MERCHANTS) + "}", "{b" + sent.size() + "}"))
+                : "";
+        String key = tag + "key-" + sent.size();
         sent.put(key, order);
         return key;
     }

@@ -14,6 +14,9 @@ import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.KeyHash;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.protocol.Command;
@@ -150,6 +153,42 @@ final class RivalSurvivorTest extends ForcedLedger {
         payAgainOnAnotherShard();
         assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
                 .containsOnlyOnce("its key had paid again");
+    }
+
+    /** Its caller was told that nothing had moved. */
+    @Test
+    void soIsWhatWasRefusedOnAnotherShard() {
+        open(RuleVersion.LATEST);
+        applied(key, deposit);
+        Order payout = new Order.Transfer(shop, "funding:USD", 5, USD, Metadata.NONE);
+        applied(key("payout"), payout);
+        Runnable forceTheRival = loseAndMend();
+        move(SlotMap.slotOf(shop), THIRD);
+        assertThat(world.await(world.newGateway().submit(key("payout"), payout))).isInstanceOf(Outcome.Refused.class);
+        forceTheRival.run();
+        mend();
+        assertThat(world.await(gateway.anomalies(true, null, 10)).toString())
+                .containsOnlyOnce("its key had been refused");
+    }
+
+    /** Downtime does not age a key. It may come before the rival renews the claim, or after the key's shard has lost it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyThatDowntimeKeptAliveLeadsToItsFirstResultToo(boolean losesTheClaim) {
+        open(RuleVersion.LATEST);
+        int unclaimed = world.shards.get(SURVIVOR).entries();
+        TransactionId paid = applied(foreignKey, deposit);
+        if (losesTheClaim) world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        Runnable forceTheRival = loseAndMend();
+        for (int stop = 0; stop < 6; stop++) {
+            world.pass(6 * LossStory.DAY);
+            world.shards.forEach(shard -> shard.changeLeader(0));
+            mend();
+        }
+        if (!losesTheClaim) assertThat(applied(foreignKey, deposit)).isNotEqualTo(paid);
+        forceTheRival.run();
+        mend();
+        assertPaidOnce(paid);
     }
 
     private void payAgainOnAnotherShard() {
