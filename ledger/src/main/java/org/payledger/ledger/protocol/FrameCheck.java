@@ -73,6 +73,7 @@ public final class FrameCheck {
             case Command.Park park -> {
                 time(park.claimTime());
                 time(park.page().since());
+                arrivals(park.page());
             }
             case Command.ForgetParked forget -> key(forget.key());
             case Command.ReviewParked review -> aids(review.aids());
@@ -160,7 +161,10 @@ public final class FrameCheck {
                 time(claim.time());
             }
             case Parcel.OfParked parked -> key(parked.key());
-            case Parcel.OfNotices notices -> key(notices.key());
+            case Parcel.OfNotices notices -> {
+                key(notices.key());
+                arrivals(notices.page());
+            }
             case Parcel.OfUse use -> key(new KeyHash(use.slot(), new Digest(use.keyHigh(), 0)));
             case Parcel.OfHome home -> {
                 sum(home.home().borrowed());
@@ -170,6 +174,13 @@ public final class FrameCheck {
             case Parcel.OfGaps gaps ->
                 gaps.gaps().forEach(gap -> require(gap.from() >= 0 && gap.from() <= gap.to(), "a gap"));
         }
+    }
+
+    private static void arrivals(ParkedPage page) {
+        List<Long> arrivals = page.arrivals();
+        if (arrivals == null) return;
+        require(arrivals.size() == page.notices().size(), "a list of arrivals");
+        arrivals.forEach(FrameCheck::time);
     }
 
     private static void definition(AccountDefinition account) {

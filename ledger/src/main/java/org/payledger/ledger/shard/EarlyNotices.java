@@ -4,6 +4,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
 import org.payledger.ledger.model.Checks;
@@ -50,7 +51,8 @@ final class EarlyNotices {
 
         record Apply(Recorded payment) implements Verdict {}
 
-        record Unmatched() implements Verdict {}
+        /** @param due takes a notice's number, and holds for the first at least */
+        record Unmatched(IntPredicate due) implements Verdict {}
 
         /** @param where a claim, the key's owner, or that the owner must be asked */
         record PassOn(Reply where) implements Verdict {}
@@ -102,7 +104,7 @@ final class EarlyNotices {
         Reply reply = order.run(queue != null && queue.disputed());
         Recorded payment = queue == null ? null : paymentOf(reply);
         if (queue != null && payment != null) {
-            parked.drain(key, queue, notices -> notices
+            parked.drain(key, queue, page -> page.notices()
                     .forEach(notice -> requireDone(apply(key, queue, payment, notice, command.aids))));
         }
         return reply;
@@ -111,17 +113,24 @@ final class EarlyNotices {
     /** Before a key is claimed or gets another notice: lists those that have had their time, as the sweep may not have yet. */
     void giveUpIfOverdue(KeyHash key) {
         Queue queue = header.follows(RuleVersion.V0_5) ? parked.open(key) : null;
-        if (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched) {
-            parked.drain(key, queue,
-                    notices -> notices.forEach(notice -> anomalies.unmatched(key.slot(), queue.key(), notice)));
+        while (queue != null && verdict(key, queue, null) instanceof Verdict.Unmatched(IntPredicate due)) {
+            queue = giveUpPage(key, queue, due) ? null : parked.get(key);
         }
+    }
+
+    /** Returns whether none is left. */
+    private boolean giveUpPage(KeyHash key, Queue queue, IntPredicate due) {
+        return parked.removePage(key, queue, due, notice -> {
+            anomalies.unmatched(key.slot(), queue.key(), notice);
+            return true;
+        });
     }
 
     /** Keeps a notice that has just arrived, on the shard that decides about it. */
     Reply park(KeyHash key, Command.DeliverByKey command) {
         giveUpIfOverdue(key);
         Queue queue = parked.open(key);
-        if (queue != null && queue.next() >= MAX_PER_KEY && !parked.has(key, command.notice())) {
+        if (queue != null && parked.count(queue) >= MAX_PER_KEY && !parked.has(key, command.notice())) {
             return anomalies.unmatched(key.slot(), command.key(), command.notice());
         }
         parked.add(key, new ParkedPage(command.key(), header.clock, List.of(command.notice())), command.claimTime());
@@ -157,15 +166,12 @@ final class EarlyNotices {
         return switch (verdict(key, queue, command.claimTime())) {
             case Verdict.Wait _ -> Reply.OK;
             case Verdict.PassOn(Reply where) -> where;
-            case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, notice -> {
+            case Verdict.Apply(Recorded payment) -> parked.removePage(key, queue, _ -> true, notice -> {
                 Reply reply = apply(key, queue, payment, notice, command.aids());
                 if (!Payments.isDone(reply)) left[0] = reply;
                 return Payments.isDone(reply);
             }) ? Reply.OK : left[0];
-            case Verdict.Unmatched _ -> parked.removePage(key, queue, notice -> {
-                anomalies.unmatched(key.slot(), queue.key(), notice);
-                return true;
-            }) ? Reply.OK : left[0];
+            case Verdict.Unmatched(IntPredicate due) -> giveUpPage(key, queue, due) ? Reply.OK : left[0];
         };
     }
 
@@ -176,9 +182,8 @@ final class EarlyNotices {
         if (queue == null) return Reply.ABSENT;
         // A page of a queue that has changed is refused by its reader, so the offset need only be in range.
         int from = Math.clamp((long) queue.first() + query.offset(), queue.first(), queue.next());
-        List<Notice> page = parked.page(key, queue, from);
-        return new Reply.Notices(territory.shard, queue.touched(), new ParkedPage(queue.key(), queue.since(), page),
-                from + page.size() < queue.next());
+        ParkedPage page = parked.page(key, queue, from);
+        return new Reply.Notices(territory.shard, queue.touched(), page, from + page.notices().size() < queue.next());
     }
 
     /** Takes a copy of notices from another shard: as the one that a claim names, or with no claim as the owner. */
@@ -283,8 +288,8 @@ final class EarlyNotices {
         }
         int[] pages = {0};
         parked.drain(key, queue,
-                notices -> packer.accept(RowKeys.concat(RowKeys.key(key), RowKeys.position(pages[0]++)),
-                        new Parcel.OfNotices(key, new ParkedPage(queue.key(), queue.since(), notices))));
+                page -> packer.accept(RowKeys.concat(RowKeys.key(key), RowKeys.position(pages[0]++)),
+                        new Parcel.OfNotices(key, page)));
     }
 
     private Verdict verdict(KeyHash key, Queue queue, @Nullable Long confirmed) {
@@ -303,12 +308,18 @@ final class EarlyNotices {
         KeyResult result = claimTime == 0 || keys.forgotten(claimTime) ? null : keys.result(key, claimTime);
         if (result == null) {
             if (!owner && confirmed == null) return new Verdict.PassOn(new Reply.Unsure());
-            long waited = header.ageing.leastSince(Math.max(queue.since(), claimTime), header.clock);
-            return waited > rules.windowMicros() ? new Verdict.Unmatched() : new Verdict.Wait();
+            IntPredicate overdue = overdue(key, queue, claimTime);
+            return overdue.test(queue.first()) ? new Verdict.Unmatched(overdue) : new Verdict.Wait();
         }
         Recorded made = result instanceof KeyResult.Refused ? null : journal.read(result.position());
         return made != null && made.cause() instanceof Cause.Payment
                 ? new Verdict.Apply(made)
-                : new Verdict.Unmatched();
+                : new Verdict.Unmatched(_ -> true);
+    }
+
+    /** A claim is the payment's coming, so the notices that it has met wait for as long as it may be executed. */
+    private IntPredicate overdue(KeyHash key, Queue queue, long claimTime) {
+        return number -> header.ageing.leastSince(Math.max(parked.arrival(key, queue, number), claimTime),
+                header.clock) > rules.windowMicros();
     }
 }

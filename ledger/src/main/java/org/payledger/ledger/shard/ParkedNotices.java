@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class ParkedNotices {
      * A key that has notices.
      *
      * @param claimTime the time of the claim by which this shard executes the key, or 0 if it is not known to
+     * @param since when those notices came that have no time of their own. Before version 5 none has, and a new one moves this
      * @param touched when anything last came, new or not, or left
      * @param first the number of the first notice that is left
      * @param next the number of the next notice, which is also how many have come
@@ -39,6 +41,7 @@ public final class ParkedNotices {
     private final Rows<Queue> queues;
     private final Rows<Notice> notices;
     private final Rows<Rows.Present> seen;
+    private final Rows<Long> arrivals;
     private final Header header;
     private final OldParkedFacts old;
     private final MessageDigest sha256 = Hashes.sha256();
@@ -47,6 +50,7 @@ public final class ParkedNotices {
         queues = new Rows<>(store, Table.NOTICES, Queue.class);
         notices = new Rows<>(store, Table.NOTICES, Notice.class);
         seen = new Rows<>(store, Table.NOTICES, Rows.Present.class);
+        arrivals = new Rows<>(store, Table.NOTICES, Long.class);
         this.header = header;
         this.old = old;
     }
@@ -80,43 +84,65 @@ public final class ParkedNotices {
         return seen.get(seenKey(key, notice)) != null;
     }
 
-    /** A notice that is here already does not make the others wait longer. */
+    /** When a notice that is here began to wait. */
+    long arrival(KeyHash key, Queue queue, int number) {
+        Long own = hasOwnTimes() ? arrivals.get(arrivalKey(key, number)) : null;
+        return own == null ? queue.since : own;
+    }
+
+    /** How many count towards a key's limit. From version 5, those that have had their day make room. */
+    int count(Queue queue) {
+        return hasOwnTimes() ? queue.next - queue.first : queue.next;
+    }
+
+    /** A notice that is here already keeps its time. */
     void add(KeyHash key, ParkedPage page, long claimTime) {
         Queue queue = get(key);
         if (queue == null) {
             if (page.notices().isEmpty()) return;
-            queue = new Queue(page.key(), 0, 0, 0, 0, 0, false);
+            queue = new Queue(page.key(), 0, hasOwnTimes() ? page.arrival(0) : 0, 0, 0, 0, false);
             header.parkedKeys++;
         }
         int next = queue.next;
         boolean disputed = queue.disputed;
-        for (Notice notice : page.notices()) {
+        for (int index = 0; index < page.notices().size(); index++) {
+            Notice notice = page.notices().get(index);
             byte[] seenKey = seenKey(key, notice);
             if (seen.get(seenKey) != null) continue;
             seen.put(seenKey, new Rows.Present());
+            if (hasOwnTimes() && page.arrival(index) != queue.since) {
+                arrivals.put(arrivalKey(key, next), page.arrival(index));
+            }
             notices.put(noticeKey(key, next++), notice);
             disputed |= notice instanceof Notice.Dispute
                     || (notice instanceof Notice.Plain(Fact fact, _) && fact.type().isDispute());
         }
-        queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.claimTime, claimTime),
-                next == queue.next ? queue.since : Math.max(queue.since, page.since()), header.clock, queue.first, next,
-                disputed));
+        long since = hasOwnTimes() || next == queue.next ? queue.since : Math.max(queue.since, page.since());
+        queues.put(queueKey(key), new Queue(queue.key, Math.max(queue.claimTime, claimTime), since, header.clock,
+                queue.first, next, disputed));
     }
 
     /** Some notices from a number on. They are read singly, as a scan would pass over every deleted row after them. */
-    List<Notice> page(KeyHash key, Queue queue, int from) {
-        return IntStream.range(from, Math.min(queue.next, from + PAGE))
-                .mapToObj(number -> Objects.requireNonNull(notices.get(noticeKey(key, number)))).toList();
+    ParkedPage page(KeyHash key, Queue queue, int from) {
+        List<Integer> numbers = IntStream.range(from, Math.min(queue.next, from + PAGE)).boxed().toList();
+        List<Long> times = numbers.stream().map(number -> arrival(key, queue, number)).toList();
+        long latest = arrival(key, queue, queue.next - 1);
+        return new ParkedPage(queue.key, latest,
+                numbers.stream().map(number -> notice(key, number)).toList(),
+                times.stream().allMatch(time -> time == latest) ? null : times);
     }
 
     /**
-     * Removes the first page of notices, for as long as each is dealt with.
+     * Removes the first page of notices, for as long as each is due and is dealt with.
      *
+     * @param due takes a notice's number
      * @return whether none is left
      */
-    boolean removePage(KeyHash key, Queue queue, Predicate<Notice> dealtWith) {
+    boolean removePage(KeyHash key, Queue queue, IntPredicate due, Predicate<Notice> dealtWith) {
         int first = queue.first;
-        for (Notice notice : page(key, queue, first)) {
+        int end = Math.min(queue.next, first + PAGE);
+        while (first < end && due.test(first)) {
+            Notice notice = notice(key, first);
             if (!dealtWith.test(notice)) break;
             remove(key, first++, notice);
         }
@@ -130,10 +156,10 @@ public final class ParkedNotices {
     }
 
     /** Removes all of a key's notices, and gives each page of them to an action. */
-    void drain(KeyHash key, Queue queue, Consumer<List<Notice>> action) {
+    void drain(KeyHash key, Queue queue, Consumer<ParkedPage> action) {
         for (int number = queue.first; number < queue.next;) {
-            List<Notice> page = page(key, queue, number);
-            for (Notice notice : page) {
+            ParkedPage page = page(key, queue, number);
+            for (Notice notice : page.notices()) {
                 remove(key, number++, notice);
             }
             action.accept(page);
@@ -161,9 +187,19 @@ public final class ParkedNotices {
         return new KeyHash(ByteBuffer.wrap(row).getChar(1), RowKeys.digestOf(row));
     }
 
+    private boolean hasOwnTimes() {
+        return header.follows(RuleVersion.V0_5);
+    }
+
+    private Notice notice(KeyHash key, int number) {
+        return Objects.requireNonNull(notices.get(noticeKey(key, number)));
+    }
+
     private void remove(KeyHash key, int number, Notice notice) {
         notices.delete(noticeKey(key, number));
         seen.delete(seenKey(key, notice));
+        byte[] arrival = arrivalKey(key, number);
+        if (hasOwnTimes() && arrivals.get(arrival) != null) arrivals.delete(arrival);
     }
 
     private void removeQueue(KeyHash key) {
@@ -177,6 +213,10 @@ public final class ParkedNotices {
 
     private static byte[] noticeKey(KeyHash key, int number) {
         return RowKeys.concat(prefix('n', key), RowKeys.position(number));
+    }
+
+    private static byte[] arrivalKey(KeyHash key, int number) {
+        return RowKeys.concat(prefix('a', key), RowKeys.position(number));
     }
 
     static byte[] queueKey(KeyHash key) {

@@ -64,6 +64,25 @@ final class AnomaliesTest extends LedgerScript {
         assertThat(balance(shop)).isEqualTo(60);
     }
 
+    /** The key's shard is the customer's or another, and the sweep may come before the payment. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+    void itDoesNotMakeAnEarlierOneWaitLonger(int keyShard, boolean swept) {
+        String key = keyOn(keyShard);
+        for (int amount : new int[]{1, 2, 4, 8}) {
+            world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "r" + amount, amount)));
+            world.pass(DAY * 2 / 5);
+        }
+        if (swept) {
+            sweepAfter(0);
+            assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED, Anomaly.Kind.UNMATCHED);
+        }
+        submit(key, payment(ann, shop, 100, 0));
+        sweepAfter(2 * DAY);
+        assertThat(balance(shop)).isEqualTo(100 - 4 - 8);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED, Anomaly.Kind.UNMATCHED);
+    }
+
     @Test
     void areListedOldestFirstWhicheverShardHoldsThem() {
         List<String> subjects = IntStream.range(0, 40).mapToObj(i -> "pay_" + i).toList();

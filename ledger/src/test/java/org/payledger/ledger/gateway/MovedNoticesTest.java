@@ -43,10 +43,25 @@ final class MovedNoticesTest extends LedgerScript {
     }
 
     @Test
+    void eachFactKeepsItsOwnDayThroughAMove() {
+        world.await(gateway.notifyByKey(key, new Fact(Fact.Type.REFUND_SUCCEEDED, "old", 7)));
+        world.pass(DAY / 2);
+        world.await(gateway.notifyByKey(key, REFUND));
+        moveShardOne();
+        sweepAfter(DAY * 3 / 4);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        submit(key, payment(ann, shop, 100, 0));
+        sweepAfter(2 * DAY);
+        assertThat(balance(shop)).isEqualTo(60);
+        assertThat(openAnomalies()).containsExactly(Anomaly.Kind.UNMATCHED);
+        assertNothingIsParked();
+    }
+
+    @Test
     void aFactThatIsAppliedAfterAMoveIsNeverListed() {
         world.await(gateway.notifyByKey(key, REFUND));
         moveShardOne();
-        world.pass(DAY * 9 / 10);
+        world.pass(DAY * 7 / 10);
         world.await(gateway.notifyByKey(key, Fact.SUCCEEDED));
         sweepAfter(DAY / 5);
         submit(key, payment(ann, shop, 100, 0));

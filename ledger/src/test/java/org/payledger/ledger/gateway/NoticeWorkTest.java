@@ -64,6 +64,33 @@ final class NoticeWorkTest {
     }
 
     @Test
+    void thoseThatHaveHadTheirDayMakeRoom() {
+        IntStream.range(0, 19_999).forEach(this::park);
+        ledger.sweepAfter(LedgerScript.DAY / 2);
+        park(19_999);
+        ledger.sweepAfter(LedgerScript.DAY * 3 / 4);
+        assertThat(park(20_000)).isEqualTo(Delivery.PARKED);
+        ledger.pay("order", 30_000);
+        assertThat(ledger.balance("shop")).isEqualTo(29_998);
+    }
+
+    @Test
+    void thoseThatVersion4ParkedShareTheDayOfItsLast() {
+        ledger.version = RuleVersion.V0_4;
+        park(0);
+        ledger.sweepAfter(LedgerScript.DAY * 3 / 4);
+        park(1);
+        ledger.sweepAfter(LedgerScript.DAY / 2);
+        ledger.version = RuleVersion.LATEST;
+        park(2);
+        assertThat(ledger.open()).isEmpty();
+        ledger.sweepAfter(LedgerScript.DAY * 3 / 4);
+        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.UNMATCHED, Anomaly.Kind.UNMATCHED);
+        ledger.pay("order", 100);
+        assertThat(ledger.balance("shop")).isEqualTo(99);
+    }
+
+    @Test
     void aPageOfLongExceptionsEndsEarlyAndLosesNone() {
         IntStream.range(0, 1000).forEach(
                 i -> ledger.await(ledger.gateway.flag(Anomaly.Kind.UNFOLLOWED, "evt_" + i, "€".repeat(10_000))));
