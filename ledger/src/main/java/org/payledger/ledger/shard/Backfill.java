@@ -46,6 +46,7 @@ final class Backfill {
     private final KeyBook keys;
     private final KeyUses uses;
     private final Payments payments;
+    private final WaitedFailures waited;
     /** Null on a shard that began at version 5, or has not reached it. */
     private @Nullable Stored state;
 
@@ -56,6 +57,7 @@ final class Backfill {
         this.keys = keys;
         this.uses = uses;
         this.payments = payments;
+        waited = new WaitedFailures(store);
         state = rows.get(RowKeys.BACKFILL);
     }
 
@@ -88,12 +90,13 @@ final class Backfill {
 
     Reply page() {
         Stored walk = state;
-        if (walk == null || walk.isDone()) return Reply.ABSENT;
+        if (walk == null || walk.isDone()) return waited.page();
         byte[] cursor = walk.place.claims();
         return cursor == null ? records(walk) : claims(walk, cursor);
     }
 
     Reply step(Command.StepBackfill command) {
+        if (command.to().isAmongWaited()) return waited.forgetUpTo(command.to().position());
         Stored old = state;
         BackfillPlace from = command.from();
         if (old == null || old.place.round() != from.round() || old.place.position() != from.position()

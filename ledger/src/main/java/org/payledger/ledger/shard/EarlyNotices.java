@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Cause;
+import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Checks;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.Hashes;
@@ -265,9 +266,17 @@ final class EarlyNotices {
     }
 
     private Reply apply(KeyHash key, Queue queue, Recorded payment, Notice notice, List<Aid> aids) {
-        if (!reuse.isSuspect(notice, 0, payment)) return payments.apply(journal.track(payment), notice, aids);
-        anomalies.unmatched(key.slot(), queue.key(), notice);
-        return Reply.OK;
+        if (reuse.isSuspect(notice, 0, payment)) {
+            anomalies.unmatched(key.slot(), queue.key(), notice);
+            return Reply.OK;
+        }
+        long before = journal.lastPosition();
+        Reply reply = payments.apply(journal.track(payment), notice, aids);
+        if (header.follows(RuleVersion.V0_5) && notice instanceof Notice.Failed(Charge charge) && !charge.id().isEmpty()
+                && journal.lastPosition() > before) {
+            parked.failures.note(journal.lastPosition(), charge);
+        }
+        return reply;
     }
 
     /** A new payment's own credits pay for the notices that came before it. */

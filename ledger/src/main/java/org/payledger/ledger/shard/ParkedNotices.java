@@ -38,6 +38,8 @@ public final class ParkedNotices {
      */
     public record Queue(String key, long claimTime, long since, long touched, int first, int next, boolean disputed) {}
 
+    final WaitedFailures failures;
+
     private final Rows<Queue> queues;
     private final Rows<Notice> notices;
     private final Rows<Rows.Present> seen;
@@ -51,6 +53,7 @@ public final class ParkedNotices {
         notices = new Rows<>(store, Table.NOTICES, Notice.class);
         seen = new Rows<>(store, Table.NOTICES, Rows.Present.class);
         arrivals = new Rows<>(store, Table.NOTICES, Long.class);
+        failures = new WaitedFailures(store);
         this.header = header;
         this.old = old;
     }

@@ -39,6 +39,7 @@ public final class RowKeys {
     static final byte[] TURN = {'T'};
     static final byte[] PACKED = {'p'};
     static final byte[] BACKFILL = {'B'};
+    static final byte[] WAITED_FAILURES = {'f'};
 
     static final int SLOT_BYTES = 2;
     static final int KEY_BYTES = 18;

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.shard.RuleVersion;
 import tools.jackson.databind.JsonNode;
 
@@ -141,7 +140,6 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    @ExpectedToFail(value = "the backfill reads no notice that waits", withExceptions = AssertionError.class)
     void soIsOneWhosePaymentIsMadeOnlyAfterwards() throws IOException, InterruptedException {
         restart(false, false, RuleVersion.V0_4);
         rig.ledger.announce(RuleVersion.V0_4.number());
@@ -152,8 +150,10 @@ class StripeBouncesTest extends StripeScript {
         fileInSilence(sale, refund);
         rig.finalizeUpgrade();
         rig.pay("late", 10_000);
-        rig.finalizeUpgrade();
+        rig.tendUntil(() -> !rig.exceptions().isEmpty());
         assertThat(rig.exceptionKinds()).containsExactly("excess");
+        assertThat(rig.exceptions()).singleElement().asString().contains("paid out 3000 USD", refund.getId());
+        assertThat(rig.state("late")).isEqualTo("failed 0");
     }
 
     private void fileInSilence(Sale sale, Refund refund) {
