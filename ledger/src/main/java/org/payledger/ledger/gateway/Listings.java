@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.payledger.ledger.codec.Since;
 import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Recorded;
@@ -22,6 +23,30 @@ import org.payledger.ledger.protocol.Reply;
 /** The change feed, and anomalies. */
 final class Listings {
     private record FeedCursor(int shard, long position, long time) {}
+
+    private enum Status {
+        OPEN, CLOSED;
+
+        static Status of(boolean open) {
+            return open ? OPEN : CLOSED;
+        }
+    }
+
+    /** The rank of the last anomaly that has been given, and which of the two lists it was in. */
+    private record AnomalyCursor(long created, Digest digest,
+            @Since(value = 5, ignorable = true) @Nullable Status list) {
+        static String after(Anomaly.Listed last) {
+            Anomaly.Rank rank = last.rank();
+            return Cursors.format(AnomalyCursor.class,
+                    new AnomalyCursor(rank.created(), rank.digest(), Status.of(last.anomaly().note() == null)));
+        }
+
+        static Anomaly.Rank rank(String text, boolean open) {
+            AnomalyCursor cursor = Cursors.parse(AnomalyCursor.class, text);
+            Cursors.check(cursor.created >= 0 && (cursor.list == null || cursor.list == Status.of(open)));
+            return new Anomaly.Rank(cursor.created, cursor.digest);
+        }
+    }
 
     private final Calls calls;
 
@@ -47,13 +72,12 @@ final class Listings {
 
     CompletableFuture<Page<Anomaly.Listed>> anomalies(boolean open, @Nullable String cursor, int limit,
             @Nullable IntConsumer skipped) {
-        Anomaly.Rank start = cursor == null ? Anomaly.Rank.BEFORE_ALL : Cursors.parse(Anomaly.Rank.class, cursor);
-        Cursors.check(start.created() >= 0);
+        Anomaly.Rank start = cursor == null ? Anomaly.Rank.BEFORE_ALL : AnomalyCursor.rank(cursor, open);
         var merge = new Merge<Anomaly.Listed>(
                 (shard, last, count) -> anomalies(shard,
                         new Query.Anomalies(open, last == null ? start : last.rank(), count), skipped),
                 Comparator.comparing(Anomaly.Listed::rank, Anomaly.Rank.ORDER), _ -> true,
-                last -> Cursors.format(Anomaly.Rank.class, last.rank()), limit);
+                AnomalyCursor::after, limit);
         return answeringShards(skipped).thenCompose(merge::page).thenApply(Listings::shortened);
     }
 
@@ -83,7 +107,7 @@ final class Listings {
             Anomaly.Listed last = page.data().get(rows - 1);
             characters += last.anomaly().characters();
             if (characters >= Frames.FULL_PAGE_BYTES) {
-                return new Page<>(page.data().subList(0, rows), Cursors.format(Anomaly.Rank.class, last.rank()));
+                return new Page<>(page.data().subList(0, rows), AnomalyCursor.after(last));
             }
         }
         return page;

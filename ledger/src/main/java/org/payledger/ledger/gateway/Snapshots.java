@@ -96,6 +96,9 @@ final class Snapshots {
         Cursor from = Cursors.parse(Cursor.class, cursor);
         Cursors.check(from.asOf > 0 && from.slot >= 0 && from.slot < from.endSlot && from.endSlot <= SlotMap.SLOTS
                 && (asOf == null || asOf == from.asOf));
+        // A later page may leave the partition out, since its cursor has it.
+        Cursors.check(partitions == 1
+                || (from.slot >= bound(partition, partitions) && from.endSlot == bound(partition + 1, partitions)));
         return past(from.asOf).thenCompose(_ -> fill(from, limit, List.of(), 0))
                 .thenCompose(page -> traces.checkLedger(from.trace, from.asOf).thenApply(_ -> page));
     }

@@ -28,18 +28,29 @@ final class Statements {
 
     /** The range's end and balances, and the last entry that has been looked at. */
     private record Cursor(String account, long asOf, Exact opening, Exact closing, long time, int shard,
-            long position, @Since(value = 5, ignorable = true) @Nullable Traced traced) {
+            long position, @Since(value = 5, ignorable = true) @Nullable Traced traced,
+            @Since(value = 5, ignorable = true) @Nullable Asked asked) {
         String after(Recorded last) {
             return Cursors.format(Cursor.class, at(last));
         }
 
         Cursor at(Recorded last) {
-            return new Cursor(account, asOf, opening, closing, last.time(), last.shard(), last.position(), traced);
+            return new Cursor(account, asOf, opening, closing, last.time(), last.shard(), last.position(), traced,
+                    asked);
         }
     }
 
     /** The range's start, and its {@linkplain Traces trace}. */
     private record Traced(long after, long trace) {}
+
+    /** Which of an account's lists was asked for. */
+    private record Asked(boolean paymentsOnly, @Nullable Long from, @Nullable Long to) {
+        /** A later page may leave the range out, since its cursor has it. */
+        boolean goesOnWith(Asked first) {
+            return paymentsOnly == first.paymentsOnly && (from == null || from.equals(first.from))
+                    && (to == null || to.equals(first.to));
+        }
+    }
 
     /** @param cursorAfter the cursor of the page if it is cut short after one of its rows */
     record Paged(Statement statement, Function<Recorded, String> cursorAfter) {}
@@ -61,9 +72,11 @@ final class Statements {
     CompletableFuture<Optional<Paged>> page(String id, @Nullable Long from, @Nullable Long to,
             @Nullable String cursor, int limit, boolean paymentsOnly) {
         Request request = new Request(limit, paymentsOnly);
+        Asked asked = new Asked(paymentsOnly, from, to);
         if (cursor != null) {
             Cursor resumed = Cursors.parse(Cursor.class, cursor);
             Cursors.check(resumed.account.equals(id) && resumed.asOf > 0 && resumed.time >= 0 && resumed.position >= 0);
+            Cursors.check(resumed.asked == null || asked.goesOnWith(resumed.asked));
             return snapshots.past(resumed.asOf).thenCompose(_ -> page(resumed, request))
                     .thenCompose(page -> checkNothingIsLost(resumed).thenApply(_ -> page));
         }
@@ -71,7 +84,7 @@ final class Statements {
         // Reading the span brings the clock past every acknowledged entry of the account.
         return spans.read(id).thenCompose(span -> span.isEmpty()
                 ? completedFuture(Optional.empty())
-                : end(id, to).thenCompose(asOf -> start(id, from, asOf)).thenCompose(start -> page(start, request)));
+                : end(id, to).thenCompose(asOf -> start(id, asked, asOf)).thenCompose(start -> page(start, request)));
     }
 
     /** The end of a range, or the present if that is earlier. The clock of the last entry is behind the present. */
@@ -80,12 +93,12 @@ final class Statements {
         return snapshots.tick(calls.shardOf(SlotMap.slotOf(id))).thenApply(_ -> Math.min(to, calls.clock()));
     }
 
-    private CompletableFuture<Cursor> start(String id, @Nullable Long from, long asOf) {
-        long after = from == null ? 0 : Math.clamp(from, 0, asOf);
+    private CompletableFuture<Cursor> start(String id, Asked asked, long asOf) {
+        long after = asked.from == null ? 0 : Math.clamp(asked.from, 0, asOf);
         return snapshots.past(asOf).thenCompose(_ -> trace(id, after, asOf))
                 .thenCompose(trace -> balance(id, after).thenCombine(balance(id, asOf),
                         (opening, closing) -> new Cursor(id, asOf, opening, closing, after, Integer.MAX_VALUE, 0,
-                                trace.map(hash -> new Traced(after, hash)).orElse(null))));
+                                trace.map(hash -> new Traced(after, hash)).orElse(null), asked)));
     }
 
     /** Where release 0.4.0 has had a part, there are no traces to compare, but only the closing balances. */

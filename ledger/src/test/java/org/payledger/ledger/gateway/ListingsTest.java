@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.Anomaly;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.Tracked;
@@ -42,6 +44,50 @@ final class ListingsTest extends LedgerScript {
     void aListUpToAFutureTimeSaysWhereItEnds() {
         long asOf = world.await(gateway.payments(shop, null, world.date(0) + DAY, null, 10)).orElseThrow().asOf();
         assertThat(applied(payment(ann, shop, 10, 1)).time()).isGreaterThan(asOf);
+    }
+
+    @Test
+    void aCursorIsRefusedByAnotherListOfItsAccountAndByAnotherRange() {
+        long first = applied(payment(ann, shop, 10, 1)).time();
+        applied(payment(ann, shop, 10, 1));
+        long last = applied(payment(ann, shop, 10, 1)).time();
+        String cursor = world.await(gateway.statement(shop, first, last, null, 1)).orElseThrow().page().nextCursor();
+        assertRefused(gateway.payments(shop, first, last, cursor, 10));
+        assertRefused(gateway.statement(shop, first - 1, last, cursor, 10));
+        assertRefused(gateway.statement(shop, first, last - 1, cursor, 10));
+        assertThat(world.await(gateway.statement(shop, first, last, cursor, 10)).orElseThrow().page().data()).hasSize(1);
+        assertThat(world.await(gateway.statement(shop, null, null, cursor, 10)).orElseThrow().page().data()).hasSize(1);
+        assertRefused(gateway.statement(shop, null, null,
+                world.await(gateway.payments(shop, null, null, null, 1)).orElseThrow().page().nextCursor(), 10));
+    }
+
+    @Test
+    void soIsThatOfAnotherPartitionOfTheBalances() {
+        String lower = world.await(gateway.balances(null, 0, 2, null, 1)).nextCursor();
+        assertRefused(gateway.balances(null, 1, 2, lower, 10));
+        assertRefused(gateway.balances(null, 3, 4, world.await(gateway.balances(null, 0, 1, null, 1)).nextCursor(), 10));
+        assertThat(world.await(gateway.balances(null, 0, 2, lower, 10)))
+                .isEqualTo(world.await(gateway.balances(null, 0, 1, lower, 10)));
+    }
+
+    @Test
+    void soIsThatOfTheOpenExceptionsAmongTheClosed() {
+        List.of("a", "b").forEach(subject -> world.await(gateway.flag(Anomaly.Kind.UNFOLLOWED, subject, "")));
+        String cursor = world.await(gateway.anomalies(true, null, 1)).nextCursor();
+        assertRefused(gateway.anomalies(false, cursor, 10));
+        assertThat(world.await(gateway.anomalies(true, cursor, 10)).data()).hasSize(1);
+    }
+
+    @Test
+    void aCursorOfTheExceptionsThatRelease4GaveIsTaken() {
+        List.of("a", "b").forEach(subject -> world.await(gateway.flag(Anomaly.Kind.UNFOLLOWED, subject, "")));
+        Anomaly.Rank first = world.await(gateway.anomalies(true, null, 1)).data().getFirst().rank();
+        assertThat(world.await(gateway.anomalies(true, Cursors.format(Anomaly.Rank.class, first), 10)).data())
+                .hasSize(1);
+    }
+
+    private void assertRefused(CompletableFuture<?> page) {
+        assertThatThrownBy(() -> world.await(page)).isInstanceOf(Invalid.class);
     }
 
     @Test
