@@ -18,10 +18,12 @@ import tools.jackson.databind.node.MissingNode;
  * @param context the account that the event names without saying that it is a connected one, or empty. It may be the
  *        platform's own. Until {@link OwnAccount} has found that it is, it is the {@code account} too
  * @param time in microseconds, or 0
+ * @param seen when its object was as it shows, which for a thin event may be much later
  * @param request the API request that caused it, or empty
  * @param before its {@code previous_attributes}
  */
-record Envelope(String name, String type, String account, String context, long time, String request, JsonNode before) {
+record Envelope(String name, String type, String account, String context, long time, long seen, String request,
+        JsonNode before) {
     static final String REFUNDED = "charge.refunded";
 
     private static final long LATEST_SECOND = 1L << 40;
@@ -34,8 +36,9 @@ record Envelope(String name, String type, String account, String context, long t
         String account = path.substring(path.lastIndexOf('/') + 1);
         if (!account.matches("\\w{0,255}")) throw Problem.invalid("account is not an account's id");
         boolean connected = event.path("account").isString() || !account.equals(path);
-        return new Envelope(nameOf(event), typeOf(event), account, connected ? "" : account,
-                micros(event.path("created")), idOf(event.path("request")), event.at("/data/previous_attributes"));
+        long time = micros(event.path("created"));
+        return new Envelope(nameOf(event), typeOf(event), account, connected ? "" : account, time, time,
+                idOf(event.path("request")), event.at("/data/previous_attributes"));
     }
 
     /** Without the prefix of a thin event. */
@@ -49,19 +52,19 @@ record Envelope(String name, String type, String account, String context, long t
 
     /** The envelope of an object that was fetched because of this event. */
     Envelope fetched() {
-        return new Envelope(name, "", account, context, time, "", MissingNode.getInstance());
+        return new Envelope(name, "", account, context, time, seen, "", MissingNode.getInstance());
     }
 
     /** The envelope of a thin event's own object, which was asked for at a time. */
     Envelope thin(Sighting.Kind kind, Instant fetched) {
+        long asked = Math.max(time, ChronoUnit.MICROS.between(Instant.EPOCH, fetched));
         // A dispute's states are ordered by their times, and this state may be much later than the event.
-        long seen = kind == Sighting.Kind.DISPUTE ? ChronoUnit.MICROS.between(Instant.EPOCH, fetched) : 0;
-        return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context, Math.max(time, seen), "",
-                MissingNode.getInstance());
+        return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context,
+                kind == Sighting.Kind.DISPUTE ? asked : time, asked, "", MissingNode.getInstance());
     }
 
     Envelope ofOwnAccount() {
-        return new Envelope(name, type, "", context, time, request, before);
+        return new Envelope(name, type, "", context, time, seen, request, before);
     }
 
     boolean is(String name) {

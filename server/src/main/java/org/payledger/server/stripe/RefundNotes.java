@@ -34,6 +34,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
     /**
      * How a refund stands. For some payment methods, one that had succeeded comes back, and may succeed again.
      *
+     * @param time when it was last seen to stand so
      * @param dated the times of the events that have shown it change from a success to a return
      * @param seen how often its latest state has become a return, which is all that thin events show
      */
@@ -58,7 +59,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
             };
             if (way == null) return null;
             boolean back = way == Way.RETURNED;
-            return new Turn(Envelope.idOf(refund), event.time(), way,
+            return new Turn(Envelope.idOf(refund), event.seen(), way,
                     back && hadSucceeded ? List.of(event.time()) : List.of(), back ? 1 : 0);
         }
 

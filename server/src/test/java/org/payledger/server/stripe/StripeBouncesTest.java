@@ -91,22 +91,29 @@ class StripeBouncesTest extends StripeScript {
     }
 
     @Test
-    void underVersion4ItNamesTheRecordedRefundThatCountsAgain() throws IOException {
+    void underVersion4ItSaysThatARecordedRefundCountsAgain() throws IOException {
         restart(true, false, RuleVersion.V0_4);
         rig.ledger.announce(RuleVersion.V0_4.number());
         Sale sale = sale().submitDebit().succeed();
-        record("label", sale.refund(3_000, "succeeded", labelFor("label")));
+        var refund = sale.refund(3_000, "succeeded", labelFor("label"));
+        record("label", refund);
+        String paidOut = "the charge has failed, but Stripe has paid out 3000 USD for the refund " + refund.getId();
         sale.bounce().pay();
         List<Event> events = rig.account.take();
         rig.send(events);
         expect("succeeded 7000", "excess");
-        assertThat(rig.exceptions()).singleElement().asString().contains("may be a recorded refund");
+        assertThat(details()).containsExactly(paidOut
+                + "; that may be a recorded refund, which the ledger takes from the next charge that collects the payment");
 
         rig.ledger.follow(RuleVersion.LATEST);
         rig.ledger.announce(RuleVersion.LATEST.number());
         rig.send(events);
         expect("succeeded 10000", "excess");
-        assertThat(rig.exceptions()).singleElement().asString().doesNotContain("recorded");
+        assertThat(details()).containsExactly(paidOut);
+    }
+
+    private List<String> details() {
+        return rig.exceptions().stream().map(one -> one.required("detail").asString()).toList();
     }
 
     /** Release 0.4.0 filed such a refund as one that had moved nothing, and told the ledger only of the charge. */
@@ -403,6 +410,24 @@ class StripeBouncesTest extends StripeScript {
             refund.setStatus("succeeded");
             rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn + 2));
         }
+    }
+
+    @Test
+    void aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents() {
+        var refund = sale().pay().refund(3_000);
+        Instant created = Instant.ofEpochSecond(rig.account.second);
+        rig.account.second++;
+        rig.account.emit("refund.updated", refund);
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        refund.setFailureBalanceTransaction("txn_back");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        List<Event> full = rig.account.take();
+        rig.thin("refund.created", refund.getId(), created);
+        expect("succeeded 7000", "unfollowed");
+        closeFirstException();
+        rig.send(full);
+        expect("succeeded 7000");
     }
 
     private void closeFirstException() {
