@@ -46,6 +46,7 @@ final class History {
     private final Map<String, Charge> charges = new HashMap<>();
     private final Story charge = story(Part.CHARGE, "");
     private final Story chargeAsBooked = new Story(Part.CHARGE, "");
+    private final Story debits = new Story(Part.CHARGE, "");
     /** The charges that the report has rows for. */
     private final Set<String> booked;
     private long posted;
@@ -71,6 +72,11 @@ final class History {
     /** The charge's story, with the booking of each reported debit that the ledger first heard of as failed. */
     Story chargeAsBooked() {
         return chargeAsBooked;
+    }
+
+    /** The story of how much was under way, and neither collected nor failed. */
+    Story underWay() {
+        return debits;
     }
 
     Collection<Story> stories() {
@@ -141,6 +147,7 @@ final class History {
         charge.known = true;
         charge.moveTo(held(true), fact.time());
         chargeAsBooked.moveTo(charge.net(), fact.time());
+        debits.moveTo(charge.net() - held(false), fact.time());
     }
 
     /** What the charges have brought in. A processor books a bank debit as soon as it is under way. */

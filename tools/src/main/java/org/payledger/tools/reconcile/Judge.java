@@ -115,6 +115,9 @@ record Judge(long from, long to, long lateness) {
             } else {
                 reason = excuse(history, story);
                 if (reason.isEmpty() && story.part == Part.CHARGE) reason = excuse(history, history.chargeAsBooked());
+                if (reason.isEmpty() && story.part == Part.CHARGE && isBookedLate(history, story, net - expected)) {
+                    reason = "it was under way before --from and booked after; the report before lacks it";
+                }
             }
             if (!reason.isEmpty()) finding = Finding.EXCUSED;
             else if (net == expected) reason = "the ledger has no such reversal in the period, or a row is repeated";
@@ -143,6 +146,15 @@ record Judge(long from, long to, long lateness) {
         return row.booked() != 0 && (early || late)
                 ? "a row was booked outside the period, at " + Instant.EPOCH.plus(row.booked(), ChronoUnit.MICROS)
                 : "";
+    }
+
+    /** A processor may book a slow charge days after it began. Only the rows' own dates show that it did so only once. */
+    private boolean isBookedLate(History history, Story charge, long surplus) {
+        Story underWay = history.underWay();
+        return surplus > 0 && surplus == underWay.netAfter(before(underWay, Step::first, from))
+                && !charge.rows.isEmpty()
+                && charge.rows.stream()
+                        .allMatch(row -> row.booked() != 0 && row.booked() + SECOND > from && row.booked() < to);
     }
 
     private static boolean isConvertedInPieces(Story story) {

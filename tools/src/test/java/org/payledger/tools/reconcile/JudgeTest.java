@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.client.model.Net;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
@@ -100,6 +101,32 @@ class JudgeTest {
         assertThat(judge(NEW, begun.apply(120L), charge(800))).isEmpty();
         assertThat(judge(NEW, begun.apply(120L), charge(1000))).isEqualTo("charge differs");
         assertThat(judge(OLD, begun.apply(2L), ended)).isEmpty();
+    }
+
+    @Test
+    void aSlowChargeMayBeBookedInALaterPeriodIfItsRowIsDatedThere() {
+        assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(1000, 150))).isEqualTo("charge excused");
+        assertThat(judge(OLD, begun(2), chargeOf(1000, 150))).isEqualTo("charge excused");
+        assertThat(judge(OLD, begun(2), charged(2, 150), charge(1000))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(1000, 250))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(900, 150))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), charged(2, 50), chargeOf(1000, 150))).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), charged(2, 150), chargeOf(1000, 150), chargeOf(1000, 160)))
+                .isEqualTo("charge differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a notice does not say whether its charge is booked", withExceptions = AssertionError.class)
+    void itIsNotMissingFromThePeriodInWhichItBegan() {
+        assertThat(judge(NEW, begun(120), charged(120, 300))).doesNotContain("missing");
+    }
+
+    private static Clue begun(long time) {
+        return new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "ch", 1000, 0, time, List.of(), time);
+    }
+
+    private static Clue chargeOf(long amount, long booked) {
+        return new Row("p", Category.CHARGE, "", "", amount, "USD", "ch", "", booked, new Place(0, 2));
     }
 
     /** Releases before 0.4.0 recorded the first try with no charge. */
