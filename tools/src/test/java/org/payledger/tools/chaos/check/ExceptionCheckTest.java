@@ -10,7 +10,6 @@ import static org.payledger.tools.chaos.check.Story.refused;
 import static org.payledger.tools.chaos.check.Story.shown;
 
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.payledger.tools.chaos.history.Fact;
@@ -19,6 +18,7 @@ import org.payledger.tools.chaos.history.Operation;
 import org.payledger.tools.chaos.history.Operation.CloseException;
 import org.payledger.tools.chaos.history.Operation.Notify;
 import org.payledger.tools.chaos.history.Operation.Transfer;
+import org.payledger.tools.chaos.history.Reply;
 import org.payledger.tools.chaos.history.Views.ListedException;
 
 /** Each check of exceptions, and of what takes a day or more, is given a right history and a wrong one. */
@@ -74,13 +74,39 @@ final class ExceptionCheckTest {
 
     @Test
     void aKeyPaysAgainOnlyAfterItsRetention() {
-        IntFunction<Story> paidAgain = days -> new Story().ask(new Transfer("top", "funding:USD", "ann", 600, "USD"),
-                Story.created("trf_1")).post(0, "trf_1", "transfer", Story.entries("funding:USD -600, ann 600"))
-                .pass(days * DAY, 0).ask(Story.PAY, Story.created("pay_2"))
-                .post(0, "pay_2", "payment", Story.entries("ann -600, shop 540, fees:USD 60"));
-        holds(paidAgain.apply(31));
-        breaks(ONE_RESULT, paidAgain.apply(29));
+        holds(paidAgain(31, 0));
+        breaks(ONE_RESULT, paidAgain(29, 0));
         breaks(ONE_RESULT, new Story().pass(33 * DAY, 0).ask(Story.PAY, Story.replayed(Story.created("pay_1"))));
+    }
+
+    /** No fact that could move money names the key, so nothing else has shown that it expired. */
+    @Test
+    void aDatedSuccessReachesAKeysSecondPaymentOnlyIfItIsNotMuchOlder() {
+        Supplier<Story> second = () -> paidAgain(31, 31);
+        holds(confirmedAgain(second.get(), 32 * DAY));
+        breaks(FACTS, confirmedAgain(second.get(), DAY));
+        Reply refusal = refused(404, "payment_not_found");
+        holds(listing(second.get().ask(success(DAY), refusal), open("unmatched", "k1", "payment.succeeded"),
+                open("pending_too_long", "pay_1", "no notification")));
+        breaks(FACTS,
+                listing(second.get().ask(success(32 * DAY), refusal), open("unmatched", "k1", "payment.succeeded"),
+                        open("pending_too_long", "pay_1", "no notification")));
+    }
+
+    private static Notify success(int dated) {
+        return new Notify("evt", null, "k1", Fact.SUCCEEDED, new Operation.Channel.Dated(Story.time(dated)));
+    }
+
+    private static Story confirmedAgain(Story story, int dated) {
+        return listing(story.ask(success(dated), accepted(200)).postFact("pay_2", Fact.SUCCEEDED, "ann 0"),
+                open("pending_too_long", "pay_1", "no notification"));
+    }
+
+    private static Story paidAgain(int realDays, int ledgerDays) {
+        return new Story().ask(new Transfer("top", "funding:USD", "ann", 600, "USD"), Story.created("trf_1"))
+                .post(0, "trf_1", "transfer", Story.entries("funding:USD -600, ann 600"))
+                .pass(realDays * DAY, ledgerDays * DAY).ask(Story.PAY, Story.created("pay_2"))
+                .post(0, "pay_2", "payment", Story.entries("ann -600, shop 540, fees:USD 60"));
     }
 
     @Test

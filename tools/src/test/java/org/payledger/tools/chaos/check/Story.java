@@ -70,8 +70,12 @@ final class Story {
     }
 
     Story postFact(Fact fact, String entries) {
+        return postFact("pay_1", fact, entries);
+    }
+
+    Story postFact(String payment, Fact fact, String entries) {
         return post(0, new Transaction("txn_" + ++transactions, "notification", time(transactions), entries(entries),
-                "pay_1", fact, null));
+                payment, fact, null));
     }
 
     Story postHoldEnd(String hold) {
