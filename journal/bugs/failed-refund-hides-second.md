@@ -12,7 +12,7 @@ before a total explains none of it. The missing one is then fetched, or listed.
 No source was found for whether Stripe's total falls when a refund fails, so both are allowed for. A total is also explained once Stripe has listed all of the charge's refunds,
 or if a known refund was made in the second of its event.
 
-**Tests.** `StripeBouncesTest.aFailedRefundHidesNoSecondOneOfItsAmount`, and the three after it.
+**Tests.** `StripeRefundsTest.aFailedRefundHidesNoSecondOneOfItsAmount`, and the three after it.
 With the fix taken out again they fail. No test held its part for thin events, so `norDoesItInThinEvents` now does.
 
 **Cost.** A few bytes in the file. Without `api_key`, and if the total does not fall, an event that is dated later than its refund causes a needless exception.

@@ -8,6 +8,6 @@
 
 **Fix.** The amount at a capture supersedes any from before.
 
-**Test.** `StripeBouncesTest.whatAnAuthorisationWasLoweredByIsNoRestOfItsCapture`.
+**Test.** `StripeRefundsTest.whatAnAuthorisationWasLoweredByIsNoRestOfItsCapture`.
 
 **Cost.** None.

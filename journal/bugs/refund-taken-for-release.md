@@ -8,7 +8,7 @@
 
 **Fix.** The charge's file remembers what it has taken back. If one of those turns out to be a refund, it is a `contradiction` that names it. The money is corrected by a transfer.
 
-**Test.** `StripeBouncesTest.aRefundThatWasTakenBackAsAReleaseIsListedOnceTheReleaseComes`.
+**Test.** `StripeRefundsTest.aRefundThatWasTakenBackAsAReleaseIsListedOnceTheReleaseComes`.
 With the fix taken out again, the server's tests of it fail.
 
 **Cost.** None.

@@ -15,6 +15,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -31,6 +32,11 @@ public final class Json {
     public static final JsonMapper MAPPER = mapper();
 
     private Json() {}
+
+    /** Whether a body is a refusal in the ledger's own form. Any other, as from a proxy, says nothing of the outcome. */
+    public static boolean isProblem(JsonNode body) {
+        return body.path("code").isString() && body.path("retryable").isBoolean();
+    }
 
     /** Writes a time as the API does: RFC 3339, in UTC, with microseconds. */
     public static String time(Instant time) {

@@ -22,9 +22,7 @@ record Reply(URI node, int status, JsonNode body, boolean replayed, boolean copi
 
     /** Keeps an answer only if it is the ledger's. A gateway's says nothing of the outcome, whatever its status. */
     static Reply of(URI node, int status, JsonNode body, boolean replayed, Predicate<JsonNode> isAnswer) {
-        boolean ours = status / 100 == 2
-                ? isAnswer.test(body)
-                : status >= 400 && body.path("code").isString() && body.path("retryable").isBoolean();
+        boolean ours = status / 100 == 2 ? isAnswer.test(body) : status >= 400 && Json.isProblem(body);
         return ours ? new Reply(node, status, body, replayed, false) : foreign(node, status);
     }
 

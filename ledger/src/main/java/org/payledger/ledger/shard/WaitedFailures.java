@@ -32,11 +32,13 @@ final class WaitedFailures {
     }
 
     Reply forgetUpTo(long position) {
-        first().stream().filter(row -> RowKeys.positionOf(row.key()) <= position).forEach(row -> rows.delete(row.key()));
+        first().stream().filter(row -> RowKeys.positionOf(row.key()) <= position)
+                .forEach(row -> rows.delete(row.key()));
         return Reply.OK;
     }
 
     private List<Rows.Row<Charge>> first() {
-        return rows.page(RowKeys.WAITED_FAILURES, key -> RowKeys.startsWith(key, RowKeys.WAITED_FAILURES), PER_PAGE).rows();
+        return rows.page(RowKeys.WAITED_FAILURES, key -> RowKeys.startsWith(key, RowKeys.WAITED_FAILURES), PER_PAGE)
+                .rows();
     }
 }

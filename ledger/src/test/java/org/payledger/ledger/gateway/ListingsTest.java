@@ -55,7 +55,8 @@ final class ListingsTest extends LedgerScript {
         assertRefused(gateway.payments(shop, first, last, cursor, 10));
         assertRefused(gateway.statement(shop, first - 1, last, cursor, 10));
         assertRefused(gateway.statement(shop, first, last - 1, cursor, 10));
-        assertThat(world.await(gateway.statement(shop, first, last, cursor, 10)).orElseThrow().page().data()).hasSize(1);
+        assertThat(world.await(gateway.statement(shop, first, last, cursor, 10)).orElseThrow().page().data())
+                .hasSize(1);
         assertThat(world.await(gateway.statement(shop, null, null, cursor, 10)).orElseThrow().page().data()).hasSize(1);
         assertRefused(gateway.statement(shop, null, null,
                 world.await(gateway.payments(shop, null, null, null, 1)).orElseThrow().page().nextCursor(), 10));
@@ -65,7 +66,8 @@ final class ListingsTest extends LedgerScript {
     void soIsThatOfAnotherPartitionOfTheBalances() {
         String lower = world.await(gateway.balances(null, 0, 2, null, 1)).nextCursor();
         assertRefused(gateway.balances(null, 1, 2, lower, 10));
-        assertRefused(gateway.balances(null, 3, 4, world.await(gateway.balances(null, 0, 1, null, 1)).nextCursor(), 10));
+        assertRefused(
+                gateway.balances(null, 3, 4, world.await(gateway.balances(null, 0, 1, null, 1)).nextCursor(), 10));
         assertThat(world.await(gateway.balances(null, 0, 2, lower, 10)))
                 .isEqualTo(world.await(gateway.balances(null, 0, 1, lower, 10)));
     }

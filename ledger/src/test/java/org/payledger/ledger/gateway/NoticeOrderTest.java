@@ -188,24 +188,25 @@ final class NoticeOrderTest {
 
     @Test
     void aClosedExcessDoesNotHideALargerOne() {
-        OneShard ledger = new OneShard();
-        Recorded payment = ledger.pay("order", Story.AMOUNT);
-        Story.play(ledger, payment, "refund amount=1001");
-        ledger.closeAll();
-        Story.play(ledger, payment, "refund amount=1001");
-        assertThat(ledger.open()).isEmpty();
-        Story.play(ledger, payment, "lose amount=1000");
-        assertThat(ledger.open()).singleElement().asString().contains("exceed the payment by 1001");
+        assertThat(afterClosing("refund amount=1001", "refund amount=1001").open()).isEmpty();
+        assertThat(afterClosing("refund amount=1001", "refund amount=1001; lose amount=1000").open()).singleElement()
+                .asString().contains("exceed the payment by 1001");
     }
 
     @Test
     void norAnEqualOneOfAnotherRefund() {
+        assertThat(afterClosing("refund amount=1001", "unrefund amount=1001; refund id=y amount=1001").openKinds())
+                .containsExactly(Anomaly.Kind.EXCESS);
+    }
+
+    /** A ledger whose operator has closed every exception between two stories of one payment. */
+    private static OneShard afterClosing(String before, String after) {
         OneShard ledger = new OneShard();
         Recorded payment = ledger.pay("order", Story.AMOUNT);
-        Story.play(ledger, payment, "refund amount=1001");
+        Story.playAll(ledger, payment, before);
         ledger.closeAll();
-        Story.playAll(ledger, payment, "unrefund amount=1001; refund id=y amount=1001");
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.EXCESS);
+        Story.playAll(ledger, payment, after);
+        return ledger;
     }
 
     /** The operator closes the exception before each step. */
@@ -243,12 +244,8 @@ final class NoticeOrderTest {
 
     @Test
     void aClosedContradictionDoesNotHideALargerAmount() {
-        OneShard ledger = new OneShard();
-        Recorded payment = ledger.pay("order", Story.AMOUNT);
-        Story.playAll(ledger, payment, "refund amount=10; refund amount=11");
-        ledger.closeAll();
-        Story.play(ledger, payment, "refund amount=900");
-        assertThat(ledger.openKinds()).containsExactly(Anomaly.Kind.CONTRADICTION);
+        assertThat(afterClosing("refund amount=10; refund amount=11", "refund amount=900").openKinds())
+                .containsExactly(Anomaly.Kind.CONTRADICTION);
     }
 
     @ParameterizedTest

@@ -47,6 +47,11 @@ abstract class StripeScript {
         return rig.send(rig.account.take().stream().filter(event -> Set.of(types).contains(event.getType())).toList());
     }
 
+    void closeFirstException() {
+        String listed = rig.exceptions().getFirst().required("id").asString();
+        rig.background.call(gateway -> gateway.closeAnomaly(listed, "seen")).join();
+    }
+
     void expect(String state, String... exceptions) {
         assertThat(rig.state("k")).isEqualTo(state);
         assertThat(rig.exceptionKinds().stream().distinct()).as("%s", rig.exceptions())

@@ -70,9 +70,9 @@ final class PaymentKeys implements AutoCloseable {
     private static Optional<String> refusalIn(Response response) {
         try {
             JsonNode problem = Json.MAPPER.readTree(response.body());
-            return problem.path("retryable").booleanValue(true)
-                    ? Optional.empty()
-                    : problem.path("code").stringValueOpt();
+            return Json.isProblem(problem) && !problem.path("retryable").booleanValue()
+                    ? problem.path("code").stringValueOpt()
+                    : Optional.empty();
         } catch (JacksonException _) {
             return Optional.empty();
         }

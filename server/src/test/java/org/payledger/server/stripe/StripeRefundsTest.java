@@ -1,0 +1,242 @@
+package org.payledger.server.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.stripe.model.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A charge stands, and its refunds fail, come back or look like the release of what was not captured. */
+class StripeRefundsTest extends StripeScript {
+    StripeRefundsTest(@TempDir Path dir) throws IOException {
+        super(dir);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aFailedRefundHidesNoSecondOneOfItsAmount(boolean withApi, boolean failureComesLast) throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().pay();
+        var first = sale.refund(3_000);
+        rig.push();
+        sale.finish(first, false);
+        List<Event> failure = rig.account.take();
+        if (!failureComesLast) rig.send(failure);
+        var second = sale.refund(3_000);
+        pushOnly("charge.refunded");
+        rig.send(failure);
+        if (!withApi) {
+            expect("succeeded 10000", "unmatched");
+            sale.finish(second, true);
+            rig.push();
+        }
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void norDoesItInThinEvents() {
+        Sale sale = sale().pay();
+        var first = sale.refund(3_000);
+        rig.push();
+        sale.finish(first, false);
+        rig.thin("refund.failed", first.getId(), Instant.ofEpochSecond(rig.account.second));
+        sale.refund(3_000);
+        rig.thin("charge.refunded", sale.charge.getId(), Instant.ofEpochSecond(rig.account.second));
+        expect("succeeded 7000");
+    }
+
+    @Test
+    void norDoesAThirdRefundWhoseEventsComeHideIt() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000), false);
+        rig.push();
+        sale.refund(3_000);
+        pushOnly("charge.refunded");
+        sale.refund(1_000);
+        rig.push();
+        expect("succeeded 9000", "unmatched");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 2", "false, 0"})
+    void aTotalThatStillHoldsAFailedRefundIsNoException(boolean withApi, int secondsLate) throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().pay();
+        sale.finish(sale.refund(3_000), false);
+        sale.charge.setAmountRefunded(3_000L);
+        sale.refund(2_000);
+        List<Event> events = rig.account.take();
+        events.getLast().setCreated(rig.account.second + secondsLate);
+        rig.send(events);
+        expect("succeeded 8000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aRefundThatHasComeBackIsListedUntilItEnds(boolean succeeds, boolean reversed) {
+        Sale sale = sale().pay();
+        var refund = sale.refund(3_000);
+        rig.push();
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        if (!reversed) {
+            rig.push();
+            expect("succeeded 7000", "unfollowed");
+        }
+        sale.finish(refund, succeeds);
+        rig.send(rig.account.take().reversed());
+        expect(succeeds ? "succeeded 7000" : "succeeded 10000");
+    }
+
+    @Test
+    void aSecondReturnIsListedThoughTheFirstWasClosed() {
+        Sale sale = sale().pay();
+        var refund = sale.refund(3_000);
+        for (int turn = 0; turn < 2; turn++) {
+            sale.finish(refund, true);
+            rig.account.second++;
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            List<Event> events = rig.account.take();
+            rig.send(events);
+            expect("succeeded 7000", "unfollowed");
+            closeFirstException();
+            rig.send(events);
+            expect("succeeded 7000");
+        }
+    }
+
+    @Test
+    void oneReturnStaysClosedThoughALaterUpdateOvertookIt() {
+        var refund = sale().pay().refund(3_000);
+        refund.setFailureBalanceTransaction("txn_back");
+        for (int turn = 0; turn < 2; turn++) {
+            rig.account.second++;
+            refund.setStatus("succeeded");
+            rig.account.emit("refund.updated", refund);
+            rig.push();
+            rig.account.second++;
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            List<Event> late = rig.account.take();
+            rig.account.second++;
+            rig.account.emit("refund.updated", refund);
+            rig.push();
+            closeFirstException();
+            rig.send(late);
+            expect("succeeded 7000");
+        }
+    }
+
+    @Test
+    void soIsOneThatOnlyThinEventsTellOf() {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        refund.setFailureBalanceTransaction("txn_back");
+        Instant time = Instant.ofEpochSecond(rig.account.second);
+        for (int turn = 1; turn <= 3; turn++) {
+            refund.setStatus("requires_action");
+            rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn));
+            expect("succeeded 7000", "unfollowed");
+            closeFirstException();
+            rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn + 1));
+            expect("succeeded 7000");
+            refund.setStatus("succeeded");
+            rig.thin("refund.updated", refund.getId(), time.plusSeconds(10L * turn + 2));
+        }
+    }
+
+    @Test
+    void aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents() {
+        var refund = sale().pay().refund(3_000);
+        Instant created = Instant.ofEpochSecond(rig.account.second);
+        rig.account.second++;
+        rig.account.emit("refund.updated", refund);
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        refund.setFailureBalanceTransaction("txn_back");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        List<Event> full = rig.account.take();
+        rig.thin("refund.created", refund.getId(), created);
+        expect("succeeded 7000", "unfollowed");
+        closeFirstException();
+        rig.send(full);
+        expect("succeeded 7000");
+    }
+
+    @Test
+    @Timeout(600)
+    void moreThanTheFileHoldsAreListedAllTheSame() throws IOException {
+        restart(false, false);
+        Sale sale = sale().pay();
+        rig.push();
+        for (int count = 0; count < ChargeFile.MAX_ENTRIES + 5; count++) {
+            var refund = sale.refund(1);
+            rig.account.take();
+            refund.setStatus("requires_action");
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            rig.push();
+        }
+        assertThat(rig.exceptions()).hasSize(ChargeFile.MAX_ENTRIES + 5);
+    }
+
+    @Test
+    @Timeout(600)
+    void oneThatAFullFileForgetsWhileItWaitsStaysListedUntilItIsSentAgain() throws IOException {
+        restart(false, false);
+        Sale sale = sale().authorize();
+        sale.capture(7_000);
+        List<Event> capture = rig.account.take();
+        rig.send(List.of(capture.getLast()));
+        IntStream.range(0, ChargeFile.MAX_ENTRIES).forEach(_ -> sale.refund(1));
+        pushOnly("refund.created");
+        sale.refund(3_000);
+        List<Event> waiting = List.of(rig.account.take().getFirst());
+        rig.send(waiting);
+        rig.send(capture);
+        expect("succeeded 6500", "unmatched");
+        rig.send(waiting);
+        expect("succeeded 3500");
+    }
+
+    @Test
+    void aRefundThatWasTakenBackAsAReleaseIsListedOnceTheReleaseComes() throws IOException {
+        restart(false, false);
+        Sale sale = sale().authorize().captureWithOldSdk(7_000);
+        Map<Boolean, List<Event>> late = rig.account.take().stream()
+                .collect(Collectors.partitioningBy(event -> event.getType().equals("refund.created")));
+        rig.send(late.getOrDefault(false, List.of()));
+        var failing = sale.refund(3_000);
+        rig.account.second--;
+        sale.refund(3_000);
+        sale.finish(failing, false);
+        rig.push();
+        rig.send(late.getOrDefault(true, List.of()));
+        expect("succeeded 7000", "contradiction");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 8000, 6000", "false, 8000, 6000", "true, 7000, 5000", "false, 7000, 5000"})
+    void whatAnAuthorisationWasLoweredByIsNoRestOfItsCapture(boolean withApi, long captured, long kept)
+            throws IOException {
+        restart(withApi, false);
+        Sale sale = sale().authorize();
+        sale.intent.setAmount(8_000L);
+        sale.charge.setAmount(8_000L);
+        (captured == 8_000 ? sale.capture(captured) : sale.captureWithOldSdk(captured)).refund(2_000);
+        rig.push();
+        expect("succeeded " + kept);
+    }
+}
