@@ -72,6 +72,26 @@ final class MovedNoticesTest extends LedgerScript {
     }
 
     @Test
+    void aFailedChargeThatWaitedIsReviewedUntilThatSucceedsWhereverItsPaymentIsMade() {
+        world.await(gateway.notifyByKey(key, Story.notice("fail charge=c of=100"), Errands.ALWAYS));
+        moveShardOne();
+        submit(key, payment(ann, shop, 100, 0));
+        List<String> asked = new ArrayList<>();
+        FailedCharges charges = (_, charge) -> {
+            asked.add(charge.id());
+            return asked.size() == 1
+                    ? CompletableFuture.failedFuture(new Unavailable("its file's shard is down", false))
+                    : CompletableFuture.allOf();
+        };
+        Janitor janitor = new Janitor(informed, 0, charges);
+        for (int round = 0; round < 5; round++) {
+            janitor.run();
+            world.pass(1_000_000);
+        }
+        assertThat(asked).containsExactly("c", "c");
+    }
+
+    @Test
     void aGatewayWithAnOldMapListsAndClosesTheExceptionsOfAnAddedShard() {
         var grown = new World(1, LedgerRules.defaults(1), 1, 1);
         Gateway old = new Gateway(grown.newPort(), LedgerRules.defaults(1), () -> SlotMap.even(1));
