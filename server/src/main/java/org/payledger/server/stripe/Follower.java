@@ -28,13 +28,14 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
             Opened opened = files.open(ledger, event, sighting.charge());
             ChargeFile file = opened.file;
-            if (sighting.endsIntentThatLeft(file, ledger.gateway().ids())) return follow(sighting.withoutCharge());
+            if (sighting.endsIntentThatLeft(file, new Naming(ledger, file)::meansNone))
+                return follow(sighting.withoutCharge());
             agrees &= new Naming(ledger, file).heedCancellation(sighting);
             file.vouched |= connected.isListed(file.account) || !file.account.equals(event.account());
             Naming naming = new Naming(ledger, file);
             file.add(sighting);
             file.notes = file.notes.with(sighting, event);
-            agrees &= naming.add(sighting.nameFor(file));
+            agrees &= naming.add(sighting.nameFor(file, event));
             agrees &= lookUp(file, naming, sighting);
             if (file.hasUnsentRelease() && opened.mayHaveGoneBack())
                 new Recollection(ledger, naming, file).recallSent();

@@ -130,6 +130,11 @@ final class Naming {
         return find(file.payment).map(Tracked::view).orElse(PaymentView.NONE);
     }
 
+    /** Whether a name is an id that the ledger never issued, or a key that it has refused. */
+    boolean meansNone(PaymentName name) {
+        return name.byKey() ? isRefusedKey(name) : ids.parse(Ids.PAYMENT, name.text()) == null;
+    }
+
     private boolean rename(PaymentName first, PaymentName name, String payment) {
         if (madeBy(name, file.payment) || (!payment.isEmpty() && payment.equals(file.payment))) return true;
         if (isCorrected(name, payment)) {

@@ -3,8 +3,8 @@ package org.payledger.server.stripe;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.payledger.ledger.model.Ids;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -60,18 +60,19 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
      * Whether it is the failure of an intent that has been given to another payment since that charge was declined. A
      * cancellation may overtake the news that a debit has bounced.
      */
-    boolean endsIntentThatLeft(ChargeFile file, Ids ids) {
+    boolean endsIntentThatLeft(ChargeFile file, Predicate<PaymentName> meansNone) {
         return endsIntent() && name != null && file.name != null && !name.equals(file.name)
-                && !isMistake(name, file, ids)
+                && !isMistake(name, file, meansNone)
                 && (isCancellation()
                         ? file.state.declined() || file.state.stage() == ChargeState.Stage.PROCESSING
                         : file.state.declined() && !file.moves.byCancellation());
     }
 
-    /** An intent may still bear an id that has been corrected on its charge. A debit ends with its intent in any case. */
-    private static boolean isMistake(PaymentName name, ChargeFile file, Ids ids) {
-        return !name.byKey() && (file.moves.former().contains(name)
-                || (file.state.stage() != ChargeState.Stage.AUTHORIZED && ids.parse(Ids.PAYMENT, name.text()) == null));
+    /** An intent may still bear a name that has been corrected on its charge. A debit ends with its intent in any case. */
+    private static boolean isMistake(PaymentName name, ChargeFile file, Predicate<PaymentName> meansNone) {
+        boolean corrected = file.moves.former().contains(name);
+        return (corrected && !name.byKey())
+                || ((corrected || file.state.stage() != ChargeState.Stage.AUTHORIZED) && meansNone.test(name));
     }
 
     /** Whether it is that of an intent which has made a charge. */
@@ -88,10 +89,14 @@ record Sighting(String charge, @Nullable PaymentName name, ChargeState state, Li
         return new Sighting(intent, name, state, adjustments, turn, intent);
     }
 
-    /** A decline moves nothing, and may bear an earlier label of its intent, so it relabels nothing. */
+    /**
+     * A decline moves nothing, and may bear an earlier label of its intent, so it relabels nothing. It may correct a mistyped
+     * id, unless only a cancellation gave that and the decline's own label has not been edited.
+     */
     @Nullable
-    PaymentName nameFor(ChargeFile file) {
-        return file.name != null && state.isMereDecline() ? null : name;
+    PaymentName nameFor(ChargeFile file, Envelope event) {
+        boolean corrects = file.isMistyped() && (!file.moves.byCancellation() || event.before().has("metadata"));
+        return file.name != null && state.isMereDecline() && !corrects ? null : name;
     }
 
     private static Sighting ofCharge(JsonNode charge, Envelope event) {

@@ -133,10 +133,7 @@ class StripeNamesTest extends StripeScript {
     void orOvertakesTheIntentsOwnNewsOfThatDebit() {
         rig.pay("new", 10_000);
         Sale sale = sale().submitDebit().bounce();
-        var method = new PaymentMethod();
-        method.setType("sepa_debit");
-        sale.intent.setLastPaymentError(new StripeError());
-        sale.intent.getLastPaymentError().setPaymentMethod(method);
+        sale.intent.setLastPaymentError(errorOfADebit());
         sale.tell("payment_failed", "requires_payment_method");
         sale.intent.setMetadata(Map.of("payledger_key", "new"));
         sale.intent.setLastPaymentError(new StripeError());
@@ -252,6 +249,35 @@ class StripeNamesTest extends StripeScript {
         expect("succeeded 10000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesTheBounceOfItsDebitThatComesAfterTheCorrection(boolean intentFirst) {
+        assertThat(rig.node.keyed("/v1/payments", "refused",
+                "{'customer':'c-k','merchant':'k','amount':10000,'fee':0,'currency':'USD'}").status()).isEqualTo(402);
+        Sale sale = rig.sale("refused", 10_000).submitDebit();
+        sale.intent.setLastPaymentError(errorOfADebit());
+        sale.bounce();
+        List<Event> refused = rig.account.take();
+        relabel(sale, "payledger_payment", id);
+        rig.send(intentFirst ? refused.reversed() : refused);
+        expect("failed 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMistypedIdIsCorrectedOnADeclinedChargeWhoseIntentWasCanceled(boolean reversed) {
+        Sale sale = new Sale(rig.account, 10_000, "usd", Map.of("payledger_payment", "pay_typo")).decline().cancel();
+        List<Event> mistyped = rig.account.take();
+        rig.send(reversed ? mistyped.reversed() : mistyped);
+        expect("pending 10000", "unknown_payment");
+        sale.charge.setMetadata(Map.of("payledger_payment", id));
+        rig.account.emit("charge.updated", sale.charge, Map.of("metadata", Map.of("payledger_payment", "pay_typo")));
+        rig.push();
+        expect("failed 0");
+        rig.send(mistyped);
+        expect("failed 0");
+    }
+
     @Test
     void aKeyThatWasCorrectedIsListedOnce() {
         Sale sale = rig.sale("first", 10_000).pay();
@@ -362,6 +388,14 @@ class StripeNamesTest extends StripeScript {
             IntStream.range(0, 9).forEach(i -> old.pay("earlier" + i, 1));
             return old.pay(key, 10_000);
         }
+    }
+
+    private static StripeError errorOfADebit() {
+        var method = new PaymentMethod();
+        method.setType("sepa_debit");
+        var error = new StripeError();
+        error.setPaymentMethod(method);
+        return error;
     }
 
     private void relabel(Sale sale, String field, String name) {
