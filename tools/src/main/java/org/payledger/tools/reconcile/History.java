@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.payledger.client.model.Net;
+import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.Made;
 import org.payledger.tools.reconcile.Clue.News;
@@ -31,6 +32,7 @@ final class History {
 
     /** What is known of one of the processor's attempts to collect. */
     private static final class Charge {
+        final Story story = new Story(Part.CHARGE, "");
         long claimed;
         long captured;
         boolean collected;
@@ -49,6 +51,8 @@ final class History {
     private final Story debits = new Story(Part.CHARGE, "");
     /** The charges that the report has rows for. */
     private final Set<String> booked;
+    /** Those of them that the ledger has never heard of, if it knows the id of each that it has. */
+    private final Set<String> unheardOf;
     private long posted;
     /** The earliest time at which the processor may have booked anything. */
     private long earliest;
@@ -64,14 +68,27 @@ final class History {
         Set<String> trusted = facts.stream().filter(Learned::trusted).map(Learned::account).collect(Collectors.toSet());
         facts.stream().filter(fact -> trusted.contains(fact.account())).forEach(this::learn);
         Map<String, Story> carriers = pairByLabel();
+        unheardOf = rows.stream().filter(row -> row.category() == Category.CHARGE).map(Row::source)
+                .filter(source -> areNamed() && !source.isEmpty() && !charges.containsKey(source))
+                .collect(Collectors.toSet());
         rows.forEach(row -> storyOf(row, carriers).rows.add(row));
         chargeAsBooked.rows.addAll(charge.rows);
+        charges.forEach((id, one) -> charge.rows.stream().filter(row -> row.source().equals(id))
+                .forEach(one.story.rows::add));
         pairByAmount();
     }
 
     /** The charge's story, with the booking of each reported debit that the ledger first heard of as failed. */
     Story chargeAsBooked() {
         return chargeAsBooked;
+    }
+
+    /** The charge's story apart for each attempt, or none unless each row and fact names its own. */
+    List<Story> attempts() {
+        return areNamed() && charge.rows.stream().allMatch(row -> charges.containsKey(row.source()))
+                ? charges.entrySet().stream().sorted(Map.Entry.comparingByKey()).map(one -> one.getValue().story)
+                        .toList()
+                : List.of();
     }
 
     /** The story of how much was under way, and neither collected nor failed. */
@@ -106,6 +123,16 @@ final class History {
 
     boolean hasFailure() {
         return charges.values().stream().anyMatch(one -> one.failed);
+    }
+
+    /** Whether the ledger has heard of a failure that may be that of a row's source. */
+    boolean hasFailure(String source) {
+        Charge named = areNamed() ? charges.get(source) : null;
+        return named == null ? hasFailure() : named.failed;
+    }
+
+    private boolean areNamed() {
+        return !charges.isEmpty() && !charges.containsKey("");
     }
 
     private Story story(Part part, String subject) {
@@ -144,6 +171,7 @@ final class History {
         attempt.captured = Math.max(attempt.captured, fact.captured());
         attempt.failed |= fact.news() == News.PAYMENT_FAILED;
         attempt.collected |= fact.news() != News.PAYMENT_FAILED && fact.news() != News.PAYMENT_PROCESSING;
+        attempt.story.moveTo(attempt.failed ? 0 : amountOf(attempt), fact.time());
         charge.known = true;
         charge.moveTo(held(true), fact.time());
         chargeAsBooked.moveTo(charge.net(), fact.time());
@@ -161,12 +189,16 @@ final class History {
             if ((one.failed && !(plain && one.collected)) || !(one.collected || withDebitsUnderWay)) continue;
             // A debit that was reported without its id is the one that has failed.
             if (plain && !one.collected && hasFailure()) continue;
-            long amount = orWhole(one.collected ? one.captured : one.claimed);
+            long amount = amountOf(one);
             if (plain) unnamed = amount;
             else
                 named += amount;
         }
         return named == 0 ? unnamed : named;
+    }
+
+    private long amountOf(Charge one) {
+        return orWhole(one.collected ? one.captured : one.claimed);
     }
 
     private long orWhole(long amount) {
@@ -175,6 +207,7 @@ final class History {
 
     private Story storyOf(Row row, Map<String, Story> carriers) {
         Part part = row.category().part;
+        if (part == Part.CHARGE && unheardOf.contains(row.source())) return story(part, row.source());
         Story story = stories.get(new Name(part, row.subject()));
         if (story == null && !row.request().isEmpty()) {
             story = stories.getOrDefault(new Name(part, row.request()), carriers.get(row.request()));

@@ -114,10 +114,8 @@ record Judge(long from, long to, long lateness) {
                 reason = "a converted charge's rows give only its total, and it was captured in several periods";
             } else {
                 reason = excuse(history, story);
-                if (reason.isEmpty() && story.part == Part.CHARGE) reason = excuse(history, history.chargeAsBooked());
-                if (reason.isEmpty() && story.part == Part.CHARGE && isBookedLate(history, story, net - expected)) {
-                    reason = "it was under way before --from and booked after; the report before lacks it";
-                }
+                if (reason.isEmpty() && story.part == Part.CHARGE)
+                    reason = excuseCharge(history, story, net - expected);
             }
             if (!reason.isEmpty()) finding = Finding.EXCUSED;
             else if (net == expected) reason = "the ledger has no such reversal in the period, or a row is repeated";
@@ -133,7 +131,8 @@ record Judge(long from, long to, long lateness) {
         if (row.amount() != 0 && Long.signum(row.amount()) != category.sign) {
             return "a " + Difference.words(category) + " must be " + (category.sign > 0 ? "positive" : "negative");
         }
-        if (category == Category.CHARGE_FAILURE && !history.hasFailure()) return "the ledger has heard of no failure";
+        if (category == Category.CHARGE_FAILURE && !history.hasFailure(row.source()))
+            return "the ledger has heard of no failure";
         // Only a charge is booked in pieces, and only a dispute comes back in part.
         if (story.known && story.part != Part.CHARGE && (category == Category.DISPUTE_REVERSAL
                 ? row.amount() > story.amount
@@ -146,6 +145,19 @@ record Judge(long from, long to, long lateness) {
         return row.booked() != 0 && (early || late)
                 ? "a row was booked outside the period, at " + Instant.EPOCH.plus(row.booked(), ChronoUnit.MICROS)
                 : "";
+    }
+
+    /** The further ways in which a charge's net could be right, or empty. */
+    private String excuseCharge(History history, Story charge, long surplus) {
+        String reason = excuse(history, history.chargeAsBooked());
+        if (!reason.isEmpty()) return reason;
+        if (isBookedLate(history, charge, surplus))
+            return "it was under way before --from and booked after; the report before lacks it";
+        // The news of one attempt may overtake that of another.
+        List<String> reasons = history.attempts().stream()
+                .filter(one -> !one.isBookedBy(before(one, Step::first, from), before(one, Step::first, to)))
+                .map(one -> excuse(history, one)).toList();
+        return reasons.isEmpty() || reasons.contains("") ? "" : reasons.getFirst();
     }
 
     /** A processor may book a slow charge days after it began. Only the rows' own dates show that it did so only once. */

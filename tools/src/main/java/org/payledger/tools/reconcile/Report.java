@@ -51,6 +51,7 @@ final class Report implements AutoCloseable {
     private final Column payment;
     private final Column key;
     private final Column source;
+    private final Column charge;
     private final Column ownRefund;
     private final Column currency;
     private final Column gross;
@@ -73,6 +74,7 @@ final class Report implements AutoCloseable {
         payment = csv.column(PAYMENT);
         key = csv.column(KEY);
         source = csv.column("source_id");
+        charge = csv.column("charge_id");
         ownRefund = csv.column("refund_metadata[payledger_refund]");
         currency = csv.column("currency");
         gross = csv.column("gross");
@@ -131,9 +133,11 @@ final class Report implements AutoCloseable {
             code = original;
         }
         String paid = csv.text(payment).toLowerCase(Locale.ROOT);
+        // The source of a release is a refund, of which the ledger never hears.
+        Column origin = kind.part == Part.CHARGE && !csv.text(charge).isEmpty() ? charge : source;
         return new Line(
                 new Row(paid, kind, subject, kind.part == Part.REFUND ? identifier(ownRefund) : "", amount, code,
-                        csv.text(source), conversion, booked(), new Place(number, csv.line())),
+                        csv.text(origin), conversion, booked(), new Place(number, csv.line())),
                 paid.isEmpty() ? identifier(key) : "");
     }
 

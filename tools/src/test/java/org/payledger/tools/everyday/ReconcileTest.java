@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 class ReconcileTest {
     private static final String HEADER = "reporting_category,source_id,gross,currency,payment,created_utc,"
             + "refund_metadata[payledger_refund],balance_transaction_id,customer_facing_amount,customer_facing_currency";
-    private static final String CHARGE = "charge,ch,100.00,nok,#";
+    private static final String CHARGE = "charge,ch_#,100.00,nok,#";
 
     private final TestCluster cluster;
     private final LedgerClient ledger;
@@ -142,7 +142,7 @@ class ReconcileTest {
         stripe("refund.updated", refund + "'id':'re_2','amount':500,'status':'failed'");
         stripe("charge.dispute.closed", "'id':'du','charge':'ch_#','amount':2000,'status':'lost',"
                 + "'balance_transactions':[{'amount':-2000},{'amount':700}]");
-        List<String> right = List.of(CHARGE, "partial_capture_reversal,ch,-10.00,nok,#", "refund,re_1,-3.00,nok,#",
+        List<String> right = List.of(CHARGE, "partial_capture_reversal,ch_#,-10.00,nok,#", "refund,re_1,-3.00,nok,#",
                 "refund,re_2,-5.00,nok,#", "refund_failure,re_2,5.00,nok,#", "dispute,du,-20.00,nok,#",
                 "dispute_reversal,du,7.00,nok,#");
         assertThat(since(start, right.toArray(String[]::new))).isEqualTo("0");
@@ -211,9 +211,9 @@ class ReconcileTest {
 
     @Test
     void aDebitIsBookedWhenItIsSubmittedAndAgainWhenItBounces() throws IOException, InterruptedException {
-        String failure = "charge_failure,ch,-100.00,nok,#";
+        String failure = "charge_failure,ch_#,-100.00,nok,#";
         assertThat(since(start, CHARGE, failure)).startsWith("4; missing_in_ledger charge");
-        String debit = "'id':'py_#','amount':10000,'payment_intent':'pi','balance_transaction':'txn'";
+        String debit = "'id':'ch_#','amount':10000,'payment_intent':'pi','balance_transaction':'txn'";
         stripe("charge.pending", debit);
         assertThat(since(start, CHARGE)).isEqualTo("0");
         assertThat(since(start, CHARGE, failure)).startsWith("4; differs charge");
@@ -262,8 +262,8 @@ class ReconcileTest {
     @Test
     void aConvertedChargeMayBeCapturedTwice() throws IOException, InterruptedException {
         stripe("charge.captured", "'id':'ch_#','amount':10000,'amount_captured':9000,'captured':true");
-        String first = "charge,ch,3.70,usd,#,,,txn_1,";
-        String second = "charge,ch,4.60,usd,#,,,txn_2,";
+        String first = "charge,ch_#,3.70,usd,#,,,txn_1,";
+        String second = "charge,ch_#,4.60,usd,#,,,txn_2,";
         assertThat(since(start, first + "40.00,nok", second + "50.00,nok")).isEqualTo("0");
         assertThat(since(start, first + "90.00,nok", second + "90.00,nok")).isEqualTo("0");
         assertThat(since(start, first + "90.00,nok", first + "90.00,nok")).isEqualTo("4; differs charge");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,7 +179,60 @@ class JudgeTest {
         assertThat(judge(NEW, failed.apply(205L), booked.apply(1000L, "py_1"))).isEqualTo("charge excused");
         assertThat(judge(OLD, failed.apply(105L), booked.apply(-1000L, "py_1"))).isEqualTo("charge excused");
         assertThat(judge(NEW, failed.apply(195L), booked.apply(1000L, "py_1"))).isEqualTo("charge differs");
-        assertThat(judge(NEW, failed.apply(205L), booked.apply(1000L, "ch_2"))).isEqualTo("charge differs");
+        assertThat(judge(NEW, failed.apply(205L), booked.apply(1000L, "ch_2"))).isEqualTo("charge missing in ledger");
+    }
+
+    @Test
+    void oneChargeIsNotTakenForAnother() {
+        Clue first = of("a", News.PAYMENT_SUCCEEDED, 1000, 0, 120);
+        assertThat(judge(NEW, first, rowOf("a", 1000))).isEmpty();
+        assertThat(judge(NEW, first, rowOf("b", 1000))).isEqualTo("charge missing in report, charge missing in ledger");
+        assertThat(judge(OLD, of("a", News.PAYMENT_SUCCEEDED, 1000, 0, 105), rowOf("b", 1000)))
+                .isEqualTo("charge excused, charge missing in ledger");
+        assertThat(judge(NEW, collected(120), rowOf("b", 1000))).as("the ledger was told of no id").isEmpty();
+    }
+
+    @Test
+    void norIsOnesFailureTakenForAnothers() {
+        Clue begun = of("a", News.PAYMENT_PROCESSING, 0, 0, 110);
+        Clue failed = of("a", News.PAYMENT_FAILED, 0, 1000, 120);
+        assertThat(judge(NEW, begun, failed, rowOf("a", 1000), rowOf("a", -1000))).isEmpty();
+        assertThat(judge(NEW, begun, failed, rowOf("a", 1000), rowOf("a", -1000), rowOf("b", 1000), rowOf("b", -1000)))
+                .isEqualTo("charge missing in ledger");
+        assertThat(judge(NEW, begun, failed, of("b", News.PAYMENT_SUCCEEDED, 1000, -1000, 130), rowOf("a", 1000),
+                rowOf("b", 1000), rowOf("b", -1000))).isEqualTo("charge differs");
+    }
+
+    @Test
+    void aChargeMayOvertakeTheFailureBeforeItAtAnEdge() {
+        Function<Long, List<Clue>> heard = edge -> List.of(OLD, of("a", News.PAYMENT_PROCESSING, 0, 0, edge - 50),
+                of("b", News.PAYMENT_SUCCEEDED, 800, 200, edge + 1), of("a", News.PAYMENT_FAILED, 0, 0, edge + 2));
+        assertThat(judge(heard.apply(200L), rowOf("a", 1000), rowOf("a", -1000))).isEqualTo("charge excused");
+        assertThat(judge(heard.apply(100L), rowOf("b", 800))).isEqualTo("charge excused");
+        assertThat(judge(heard.apply(100L), rowOf("b", 799))).isEqualTo("charge differs");
+        assertThat(judge(heard.apply(108L), rowOf("b", 800))).isEqualTo("charge differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the ledger keeps no total that was overtaken", withExceptions = AssertionError.class)
+    void soMayACaptureTheOneBeforeIt() {
+        assertThat(judge(NEW, of("a", News.PAYMENT_SUCCEEDED, 750, 250, 201), rowOf("a", 500)))
+                .isEqualTo("charge excused");
+    }
+
+    private static String judge(List<Clue> facts, Clue... rows) {
+        return judge(Stream.concat(facts.stream(), Stream.of(rows)).toArray(Clue[]::new));
+    }
+
+    private static Clue of(String charge, News news, long captured, long toPayer, long time) {
+        return new Learned("p", "", true, news, "", "", 0, 0, charge, 1000, captured, 0, List.of(new Net("c", toPayer)),
+                time);
+    }
+
+    private static Clue rowOf(String charge, long amount) {
+        return new Row("p", amount > 0 ? Category.CHARGE : Category.CHARGE_FAILURE, "", "", amount, "USD", charge, "",
+                0,
+                new Place(0, 2));
     }
 
     @ParameterizedTest

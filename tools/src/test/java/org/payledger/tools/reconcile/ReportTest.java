@@ -49,6 +49,21 @@ class ReportTest {
     }
 
     @Test
+    void aReleaseBelongsToItsChargeAndARefundIsItsOwnSource() throws IOException {
+        Path file = Files.writeString(dir.resolve("report.csv"), """
+                category,payment,currency,gross,source_id,charge_id
+                partial_capture_reversal,,usd,-20,re_1,ch_1
+                refund,,usd,-20,re_2,ch_1
+                charge,,usd,100,ch_2,
+                """);
+        try (var report = new Report(file, 0)) {
+            for (String source : List.of("ch_1", "re_2", "ch_2")) {
+                assertThat(report.next()).isNotNull().extracting(line -> line.row().source()).isEqualTo(source);
+            }
+        }
+    }
+
+    @Test
     void aWideTitleIsNoRowButARowAboveTheHeaderIs() throws IOException {
         String header = "category,payment,currency,gross\n";
         assertThat(read("Account,acct_1,From,2027-01-04\n" + header + "charge,pay_1,usd,1\n"))
