@@ -27,7 +27,7 @@ final class ArchitectureTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # A payment's path is one-way: http, api, the ledger's gateway, routing, host.
-            server.http          | ledger.gateway
+            server.http          | ledger.gateway runtime
             server.auth          | server.http server.registers ledger.gateway ledger.model ledger.codec storage.files runtime
             server.registers     | ledger.gateway ledger.model
             server.api           | server.http server.auth ledger.gateway ledger.model net

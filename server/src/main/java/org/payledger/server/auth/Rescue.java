@@ -5,13 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.payledger.ledger.codec.Codec;
 import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Register;
-import org.payledger.server.config.NodeDirectory;
 import org.payledger.storage.files.SealedFile;
 
 /**
@@ -29,18 +30,18 @@ public record Rescue(ApiKey key, String operatorsHash, int forcedQuorums) {
     private static final Codec<Rescue> CODEC = Codec.of(Rescue.class);
 
     /** An order that comes just after another has been obeyed must leave that one's file alone, so each count has its own. */
-    public void leaveIn(NodeDirectory node) throws IOException {
-        FILE.write(node.rescue(forcedQuorums), CODEC.encode(this));
+    public void leaveIn(IntFunction<Path> files) throws IOException {
+        FILE.write(files.apply(forcedQuorums), CODEC.encode(this));
     }
 
     /**
      * The latest that an order has left for so many forced quorums, or for fewer. It blocks. The command of an earlier release
      * writes no file, so this may be an old one.
      */
-    public static Optional<Rescue> read(NodeDirectory node, int forcedQuorums) {
+    public static Optional<Rescue> read(IntFunction<Path> files, int forcedQuorums) {
         try {
             for (int count = forcedQuorums; count > 0; count--) {
-                if (Files.exists(node.rescue(count))) return Optional.of(CODEC.decode(FILE.read(node.rescue(count))));
+                if (Files.exists(files.apply(count))) return Optional.of(CODEC.decode(FILE.read(files.apply(count))));
             }
             return Optional.empty();
         } catch (IOException e) {

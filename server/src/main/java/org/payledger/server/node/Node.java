@@ -122,7 +122,7 @@ public final class Node {
         recovery = new MapRecovery(cluster, new MapRegister(own, loop, maps), this::leadsFirstShard,
                 () -> own.call(gateway -> gateway.forcedQuorums(0))
                         .thenCompose(forced -> loop.offload(Loop.Workers.BACKGROUND,
-                                () -> Rescue.read(environment.directory(), forced)))
+                                () -> Rescue.read(environment.directory()::rescue, forced)))
                         .thenCompose(rescue -> own.call(gateway -> KeyReview.makeDue(gateway, rescue))));
         upgrade = new FullStopUpgrade(cluster, environment.directory(), hosts);
         movingSlots = new Chore(loop, "move slots", Duration.ofMillis(200),

@@ -100,7 +100,7 @@ abstract class KeyLossRig {
         String secret = Secrets.newApiKey();
         try {
             new Rescue(new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN, 1), Secrets.hash(operatorsKey),
-                    forcedQuorums).leaveIn(new NodeDirectory(survivor));
+                    forcedQuorums).leaveIn(new NodeDirectory(survivor)::rescue);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -108,7 +108,7 @@ abstract class KeyLossRig {
     }
 
     void handOver() {
-        Optional<Rescue> rescue = Rescue.read(new NodeDirectory(survivor), ledger.forcedQuorums(0));
+        Optional<Rescue> rescue = Rescue.read(new NodeDirectory(survivor)::rescue, ledger.forcedQuorums(0));
         var loop = new DefaultEventLoop();
         new BackgroundGateway(ledger.gateway(loop), loop)
                 .call(gateway -> KeyReview.makeDue(gateway, rescue)).join();

@@ -25,7 +25,8 @@ final class RescueKey {
         String secret = Secrets.newApiKey();
         var key = new ApiKey(Secrets.hash(secret), "rescue", Permission.ADMIN,
                 TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        new Rescue(key, operatorsKey(node, mapFile).map(Secrets::hash).orElse(""), forcedBefore + 1).leaveIn(node);
+        new Rescue(key, operatorsKey(node, mapFile).map(Secrets::hash).orElse(""), forcedBefore + 1)
+                .leaveIn(node::rescue);
         return "A forced quorum may turn the API keys off, root too. If it leaves no admin key that works, this new one"
                 + " will, or else that of another order that you give. Keep each, since it cannot be shown again: "
                 + secret;
