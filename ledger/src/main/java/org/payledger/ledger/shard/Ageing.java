@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Gap;
@@ -84,18 +87,14 @@ public final class Ageing {
         skip(time, time);
     }
 
-    /** Whatever is earlier than this has outlived a key. It never goes back. */
+    /** Whatever is earlier than this has outlived a key. It goes back only by {@link #allowFor}. */
     long horizon(long now) {
         return now - loose - gapMicros - lifeMicros;
     }
 
     /** No more than the time that has passed since another. */
     long leastSince(long time, long now) {
-        long skipped = loose;
-        for (Gap gap : gaps) {
-            skipped += Math.max(0, gap.to() - Math.max(gap.from(), time));
-        }
-        return now - time - skipped;
+        return now - time - loose - lengthAfter(gaps, time);
     }
 
     /** What {@link #inherit} takes. It ends with the future, which this shard has not seen either. */
@@ -110,10 +109,34 @@ public final class Ageing {
      * otherwise be kept here for a whole life more, long after their results.
      */
     void inherit(List<Gap> older, long now) {
-        if (gaps.isEmpty() || gaps.getFirst().from() > BEFORE_ANY_LEDGER) return;
-        long born = gaps.removeFirst().to();
+        long born = firstTime();
+        if (born == 0) return;
+        gaps.removeFirst();
         gaps.addAll(0, older.stream().filter(gap -> gap.from() < born)
                 .map(gap -> new Gap(gap.from(), Math.min(gap.to(), born))).toList());
+        recount();
+        dropPassedGaps(now);
+    }
+
+    /** Where the shard's first gap ends, or 0 if that has passed. */
+    long firstTime() {
+        return gaps.isEmpty() || gaps.getFirst().from() > BEFORE_ANY_LEDGER ? 0 : gaps.getFirst().to();
+    }
+
+    /** Makes nothing older here than on the shard whose {@link #bequest} this is. The horizon may go back. */
+    void allowFor(List<Gap> bequest, long now) {
+        List<Gap> theirs = bequest.stream().filter(gap -> gap.to() <= now).toList();
+        List<Gap> own = List.copyOf(gaps);
+        long[] edges = Stream.concat(own.stream(), theirs.stream())
+                .flatMapToLong(gap -> LongStream.of(gap.from(), gap.to())).distinct().sorted().toArray();
+        LongUnaryOperator unseenAfter = time -> Math.max(lengthAfter(own, time), lengthAfter(theirs, time));
+        gaps.clear();
+        for (int i = 1; i < edges.length; i++) {
+            long from = edges[i] - (unseenAfter.applyAsLong(edges[i - 1]) - unseenAfter.applyAsLong(edges[i]));
+            if (from == edges[i]) continue;
+            if (!gaps.isEmpty() && gaps.getLast().to() == from) from = gaps.removeLast().from();
+            gaps.add(new Gap(from, edges[i]));
+        }
         recount();
         dropPassedGaps(now);
     }
@@ -126,6 +149,14 @@ public final class Ageing {
     /** How much time the stopwatch has seen pass from the last entry to the next. */
     long seenUntil(@Nullable Stopwatch next) {
         return last != null && next != null && watchedUntil(next) ? Math.max(0, next.micros() - last.micros()) : 0;
+    }
+
+    private static long lengthAfter(List<Gap> gaps, long time) {
+        long length = 0;
+        for (Gap gap : gaps) {
+            length += Math.max(0, gap.to() - Math.max(gap.from(), time));
+        }
+        return length;
     }
 
     /** {@code unseen} may be negative, so that jitter between the two clocks cancels out. */

@@ -44,6 +44,7 @@ final class Moves {
     private final EarlyNotices early;
     private final LostClaims lost;
     private final MoveLog log;
+    private final InheritedGaps inherited;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
 
@@ -51,6 +52,7 @@ final class Moves {
             KeyUses uses, EarlyNotices early, LostClaims lost, MoveLog log) {
         this.lost = lost;
         this.log = log;
+        inherited = new InheritedGaps(store, header);
         packed = new Rows<>(store, Table.REGISTERS, Parcel.class);
         arrived = new Rows<>(store, Table.REGISTERS, Rows.Present.class);
         this.header = header;
@@ -183,7 +185,7 @@ final class Moves {
         Rows.Page<ClaimRow> page = LiveClaims.page(keys, cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
                 isUnknown ? slot -> slot == KeyHash.UNKNOWN_SLOT : move::covers);
         List<Parcel> parcels = new ArrayList<>();
-        if (cursor.length == 0) parcels.add(new Parcel.OfGaps(header.ageing.bequest(header.clock)));
+        if (cursor.length == 0) parcels.add(gaps());
         parcels.addAll(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value().claim())));
         if (!page.isLast()) return new Reply.Parcels(parcels, page.next());
         return new Reply.Parcels(parcels, !isUnknown && keys.hasClaimsOfUnknownSlots()
@@ -284,7 +286,7 @@ final class Moves {
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
                 case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
                 case Parcel.OfHome home -> promote(home, move.source());
-                case Parcel.OfGaps gaps -> header.ageing.inherit(gaps.gaps(), header.clock);
+                case Parcel.OfGaps gaps -> inherited.take(gaps.gaps());
             }
         }
         return Reply.OK;
@@ -320,7 +322,14 @@ final class Moves {
     private void handOver(Move move) {
         territory.reassign(move);
         log.note(move, Stage.SENT);
-        if (!header.follows(RuleVersion.V0_5)) early.pack(move, this::keepNotices);
+        // The shard may have been down since its claims were copied.
+        if (header.follows(RuleVersion.V0_5)) keep('g', RowKeys.FIRST, gaps());
+        else
+            early.pack(move, this::keepNotices);
+    }
+
+    private Parcel gaps() {
+        return new Parcel.OfGaps(header.ageing.bequest(header.clock));
     }
 
     private void keepNotices(byte[] key, Parcel parcel) {

@@ -24,7 +24,8 @@ public interface Store extends StoreReader {
     /**
      * Tells the store the ledger's time, before the writes of each log entry. A row of an {@linkplain Table#expires
      * expiring} table that was put when the time was below {@code expiredBeforeMicros} may vanish whenever the store
-     * likes; the shard already ignores it, so replicas need not agree on when. Neither time ever decreases.
+     * likes; the shard already ignores it, so replicas need not agree on when. The present never goes back, and the
+     * other time only while it is before every such row.
      *
      * @param lifeMicros how long such rows usually stay
      */

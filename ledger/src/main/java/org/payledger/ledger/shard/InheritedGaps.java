@@ -1,0 +1,36 @@
+package org.payledger.ledger.shard;
+
+import java.util.List;
+import org.payledger.ledger.protocol.Gap;
+import org.payledger.ledger.store.Store;
+import org.payledger.ledger.store.Table;
+
+/** Takes the {@link Gap}s of each shard whose claims arrive, so that a move makes none of them older. */
+final class InheritedGaps {
+    /** Its row has the shard's first time, before which it wrote no other. */
+    private static final byte[] BORN = RowKeys.concat(RowKeys.TERRITORY, new byte[]{'b'});
+
+    private final Rows<Long> times;
+    private final Header header;
+
+    InheritedGaps(Store store, Header header) {
+        times = new Rows<>(store, Table.REGISTERS, Long.class);
+        this.header = header;
+    }
+
+    void take(List<Gap> bequest) {
+        Ageing ageing = header.ageing;
+        if (!header.follows(RuleVersion.V0_5)) {
+            ageing.inherit(bequest, header.clock);
+            return;
+        }
+        Long born = times.get(BORN);
+        if (born == null) {
+            born = ageing.firstTime();
+            times.put(BORN, born);
+            ageing.inherit(bequest, header.clock);
+        }
+        // Until the horizon passes its first time no row has left the store, so all replicas get the same ones back.
+        if (ageing.horizon(header.clock) < born) ageing.allowFor(bequest, header.clock);
+    }
+}

@@ -1,0 +1,124 @@
+package org.payledger.ledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.payledger.ledger.model.AccountDefinition;
+import org.payledger.ledger.model.AccountKind;
+import org.payledger.ledger.model.LedgerRules;
+import org.payledger.ledger.model.Metadata;
+import org.payledger.ledger.model.Order;
+import org.payledger.ledger.model.SlotMap;
+import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.shard.Header;
+import org.payledger.ledger.shard.RuleVersion;
+import org.payledger.ledger.simulation.World;
+
+/** A key lasts 32 days of its shard's running, also once it has moved. Shards 0 and 1 give all their slots to shard 2. */
+final class MovedKeysTest {
+    private static final long DAY = LedgerScript.DAY;
+    private static final int HALF = SlotMap.SLOTS / 2;
+
+    private final World world = new World(1, LedgerRules.defaults(1), 2, 1);
+
+    /** After 30 days of running, the stop has put the key beyond what the other source still knows. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "0, 30", "1, 30"})
+    void aKeyKeepsItsShardsDowntime(int source, int daysBefore) {
+        String key = paidOn(source);
+        run(daysBefore * DAY);
+        stop(source, 5 * DAY);
+        move(0);
+        world.restart(2);
+        move(1);
+        assertLasts(key, 32 - daysBefore);
+    }
+
+    @Test
+    @ExpectedToFail(value = "under those rules a new shard takes only its first source's downtime", withExceptions = AssertionError.class)
+    void alsoAtVersion4() {
+        world.follow(RuleVersion.V0_4);
+        aKeyKeepsItsShardsDowntime(1, 0);
+    }
+
+    @Test
+    void alsoAStopThatComesAfterItsClaimWasCopied() {
+        String key = paidOn(1);
+        move(0);
+        var port = new HoldingPort(world.newPort());
+        var held = port.hold(1, Command.Pack.class::isInstance);
+        var moved = new Gateway(port, LedgerRules.defaults(1), world::map).moveSlots(HALF, SlotMap.SLOTS, 2);
+        Runnable release = world.await(held);
+        stop(1, 5 * DAY);
+        release.run();
+        world.await(moved);
+        world.adoptMove(HALF, SlotMap.SLOTS, 2);
+        assertLasts(key, 32);
+    }
+
+    @Test
+    void theSourcesStopsDoNotAddUp() {
+        String key = paidOn(1);
+        stop(0, 5 * DAY);
+        stop(1, 5 * DAY);
+        move(0);
+        move(1);
+        assertLasts(key, 32 - 5);
+    }
+
+    /** The target may have dropped rows by then, and each of its replicas others. */
+    @Test
+    void anOldTargetBringsNoExpiredKeyBack() {
+        move(0);
+        String key = paidOn(0);
+        run(30 * DAY);
+        stop(1, 5 * DAY);
+        long horizon = Header.keyHorizon(world.store(2), LedgerRules.defaults(1));
+        move(1);
+        assertThat(Header.keyHorizon(world.store(2), LedgerRules.defaults(1))).isGreaterThanOrEqualTo(horizon);
+        assertThat(isReplayed(key)).isFalse();
+    }
+
+    private void assertLasts(String key, int days) {
+        run((days - 1) * DAY);
+        assertThat(isReplayed(key)).isTrue();
+        run(2 * DAY);
+        assertThat(isReplayed(key)).isFalse();
+    }
+
+    /** The claim and the result are both on that shard. */
+    private String paidOn(int shard) {
+        String customer = LedgerScript.on(2 * shard, "customer");
+        run(0);
+        world.await(
+                world.newGateway().createAccount(new AccountDefinition(customer, AccountKind.CUSTOMER, "USD", 0, 0)));
+        String key = "{" + customer + "}top-up";
+        assertThat(isReplayed(key)).isFalse();
+        return key;
+    }
+
+    private boolean isReplayed(String key) {
+        var topUp = new Order.Transfer("funding:USD", key.substring(1, key.indexOf('}')), 5, "USD", Metadata.NONE);
+        return world.await(world.newGateway().submit(key, topUp)).replayed();
+    }
+
+    private void move(int source) {
+        world.await(world.newGateway().moveSlots(source * HALF, (source + 1) * HALF, 2));
+        world.adoptMove(source * HALF, (source + 1) * HALF, 2);
+    }
+
+    private void stop(int shard, long micros) {
+        world.pass(micros);
+        world.restart(shard);
+        run(0);
+    }
+
+    private void run(long micros) {
+        world.pass(micros);
+        IntStream.range(0, world.map().shards()).forEach(shard -> world.await(world.newGateway().tick(shard)));
+    }
+}
