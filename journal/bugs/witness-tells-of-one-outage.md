@@ -15,4 +15,4 @@ behind, and were put right before the third replica returned. Even then it lasts
 
 **Cost.** An entry whose time runs slow writes one more small row.
 
-**What is left.** A word about a time in which ledger time ran slow is still turned down, so the hold ends late (`LedgerTimeTest.andThoughItRanSlowDuringTheOutage`, which is expected to fail).
+[A later fix](witness-ignored-after-slow-time.md) takes a word about a time in which ledger time ran slow too.

@@ -266,10 +266,9 @@ public final class Gateway {
         return snapshots.tick(shard).thenApply(reply -> ((Reply.Status) reply).status().clock());
     }
 
-    /** Tells a shard that at least so much time has really passed since its own was {@code since}. It needs cluster version 5. */
-    public CompletableFuture<?> witness(int shard, long since, long micros) {
+    /** Tells a shard how much time has really passed. It needs cluster version 5. */
+    public CompletableFuture<?> witness(int shard, Command.Witness word) {
         return Futures.attempt(() -> {
-            Command word = new Command.Witness(since, micros);
             requireSwitchedOn(Command.class, word);
             return calls.write(shard, word);
         });

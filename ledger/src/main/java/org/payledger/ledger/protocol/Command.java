@@ -128,10 +128,14 @@ public sealed interface Command {
     @Tag(121)
     record Expire(String account) implements Command {}
 
-    /** A replica's word that at least so much time has really passed since the shard's own was {@code since}. */
+    /**
+     * A replica's word that at least so much time has really passed since the shard's own was {@code since}.
+     *
+     * @param slowedMicros how much the shard's time had left out by then, by running slow
+     */
     @Tag(180)
     @Since(5)
-    record Witness(long since, long micros) implements Command {}
+    record Witness(long since, long slowedMicros, long micros) implements Command {}
 
     /** Lists these payments if they are still pending, and notes that all up to a position have been looked at. */
     @Tag(16)

@@ -1,5 +1,7 @@
 package org.payledger.ledger.shard;
 
+import java.util.Map;
+import java.util.TreeMap;
 import org.payledger.ledger.store.Store;
 
 /**
@@ -23,6 +25,13 @@ final class ClockSteps {
             offsets.note(time, offset);
     }
 
+    /** The length of each step since a time, by its own time. One that went back is negative. */
+    Map<Long, Long> after(long time) {
+        Map<Long, Long> steps = new TreeMap<>();
+        offsets.after(time).forEach((at, offset) -> steps.put(at, offset - offsets.atOrFirst(at - 1)));
+        return steps;
+    }
+
     /**
      * How much unseen time may have passed since a time.
      *
@@ -30,12 +39,8 @@ final class ClockSteps {
      */
     long microsSince(long time, long leapt) {
         long then = offsets.atOrFirst(time);
-        long now = then;
-        long ahead = 0;
-        for (long offset : offsets.after(time).values()) {
-            ahead += Math.max(0, offset - now);
-            now = offset;
-        }
+        long now = offsets.at(Long.MAX_VALUE);
+        long ahead = after(time).values().stream().mapToLong(step -> Math.max(0, step)).sum();
         // Steps ahead that the clocks have taken back were no time. If they are now much further back, that proves nothing.
         long unseen = Math.min(Math.max(ahead, leapt), Math.abs(now - then));
         for (long earlier : offsets.upTo(time).values()) {

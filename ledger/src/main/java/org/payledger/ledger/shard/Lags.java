@@ -45,6 +45,11 @@ final class Lags {
         return lags.isEmpty() ? 0 : at(Math.max(time, lags.firstKey()));
     }
 
+    /** When the last lag began, or 0. */
+    long lastTime() {
+        return lags.isEmpty() ? 0 : lags.lastKey();
+    }
+
     boolean isEmpty() {
         return lags.isEmpty();
     }

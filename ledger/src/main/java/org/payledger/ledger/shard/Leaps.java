@@ -3,6 +3,7 @@ package org.payledger.ledger.shard;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Order;
@@ -105,18 +106,29 @@ final class Leaps {
 
     /**
      * Takes a replica's word that so much has really passed since a time. What was not counted fills the earliest leaps
-     * since, which the fewest holds have lived through. While time ran slow, some may have passed outside any leap.
+     * since, which the fewest holds have lived through. While time runs slow, a stop shows as a step of the clocks instead.
      */
     Reply witness(Command.Witness word) {
-        if (slowing.ranAfter(word.since())) return Reply.OK;
-        long counted = header.clock - word.since() - microsSince(word.since()) + witnessed.microsSince(word.since());
-        long left = word.micros() - counted;
-        for (long end : totals.tailMap(word.since(), false).keySet()) {
+        long since = word.since();
+        long slowed = Math.max(0, slowing.totalMicros() - word.slowedMicros());
+        long left = word.micros() - (header.clock - since - microsSince(since) + slowed) - witnessed.toldSince(since);
+        boolean slow = ranSlowSince(since);
+        Map<Long, Long> hiding = slow ? steps.after(since) : Map.of();
+        var ends = new TreeSet<>(totals.tailMap(since, false).keySet());
+        ends.addAll(hiding.keySet());
+        for (long end : ends) {
             if (left <= 0) break;
-            Gap leap = new Gap(end - (microsUpTo(end) - microsUpTo(end - 1)), end);
-            left -= leap.length() <= LONGEST_WITNESSED_MICROS ? witnessed.add(leap, left) : leap.length();
+            long leap = microsUpTo(end) - microsUpTo(end - 1);
+            long step = hiding.getOrDefault(end, 0L);
+            long room = step <= LONGEST_WITNESSED_MICROS ? Math.max(leap, step) : leap;
+            // Where the clocks have been set, all of it may have passed by the first of these, and so before any later hold.
+            left -= room <= LONGEST_WITNESSED_MICROS ? witnessed.add(end, room, left, slow ? ends.first() : end) : room;
         }
         return Reply.OK;
+    }
+
+    Moment moment() {
+        return new Moment(header.clock, slowing.totalMicros(), steps.offsets.lastTime());
     }
 
     /** The leader's date in this entry. Unlike ledger time, it comes back after a jump. */
@@ -137,8 +149,7 @@ final class Leaps {
 
     /** How much of the time that the log did not see may really have passed since a time, beyond what the date shows. */
     long unseenSince(long time) {
-        // The entry that placed a hold began a little before it, and may be the last before a stop.
-        long hidden = slowing.ranAfter(time - TOLERANCE_MICROS) ? steps.microsSince(time, microsSince(time)) : 0;
+        long hidden = ranSlowSince(time) ? steps.microsSince(time, microsSince(time)) : 0;
         return Math.max(hidden, witnessed.microsSince(time));
     }
 
@@ -207,6 +218,11 @@ final class Leaps {
         return doubtedMicros == 0 || time < Ageing.BEFORE_ANY_LEDGER
                 ? lagMicros(time)
                 : Math.max(0, dateMicros + doubtedMicros - time);
+    }
+
+    /** The entry that reached a time began a little before it, and may be the last before a stop. */
+    private boolean ranSlowSince(long time) {
+        return slowing.ranAfter(time - TOLERANCE_MICROS);
     }
 
     private boolean runsSlowAt(long time) {

@@ -238,6 +238,10 @@ public final class Shard {
         return header.clock;
     }
 
+    public Moment moment() {
+        return leaps.moment();
+    }
+
     /**
      * A hash of the journal and of all rows that have been written. Between entries it is the same on every replica with
      * the same {@link #clock}. Once they differ, they do so for ever.

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.AccountKind;
 import org.payledger.ledger.model.Fact;
 import org.payledger.ledger.model.LedgerRules;
@@ -208,14 +209,10 @@ final class ClockJumpsTest extends LedgerScript {
         stopFor(50_000_000);
         hold(700);
         for (int witness = 0; witness < 2; witness++)
-            world.await(gateway.witness(0, since, world.date(0) - since - 20_000_000));
+            world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since - 20_000_000)));
         world.restart(0);
         world.await(gateway.tick(0));
-        for (long[] step : new long[][]{{618, 200}, {622, 100}, {755, 100}, {765, 0}}) {
-            world.pass(since + step[0] * 1_000_000 - world.date(0));
-            world.await(gateway.tick(0));
-            assertThat(held()).as("after %d s", step[0]).isEqualTo(step[1]);
-        }
+        assertHeldAfter(since, new long[][]{{618, 200}, {622, 100}, {755, 100}, {765, 0}});
     }
 
     /** The witness saw 30 s of two stops of 20 s, so the hold from between them has lived through 10 s at least. */
@@ -226,12 +223,69 @@ final class ClockJumpsTest extends LedgerScript {
         hold(700);
         stopFor(20_000_000);
         for (int witness = 0; witness < 2; witness++)
-            world.await(gateway.witness(0, since, world.date(0) - since - 10_000_000));
-        for (long[] step : new long[][]{{608, 200}, {612, 100}, {734, 100}, {738, 0}}) {
-            world.pass(since + step[0] * 1_000_000 - world.date(0));
-            world.await(gateway.tick(0));
-            assertThat(held()).as("after %d s", step[0]).isEqualTo(step[1]);
-        }
+            world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since - 10_000_000)));
+        assertHeldAfter(since, new long[][]{{608, 200}, {612, 100}, {734, 100}, {738, 0}});
+    }
+
+    /** The stop shows only when the clocks are put right, and the later hold has not lived through it. */
+    @Test
+    void whatAWitnessSawAgesNoHoldFromAfterTheClocksWereSet() {
+        long since = hold(600).time();
+        world.pass(20_000_000);
+        restartWithDates(-30_000_000);
+        long placed = world.date(0) + 30_000_000;
+        hold(700);
+        restartWithDates(0);
+        for (int witness = 0; witness < 2; witness++)
+            world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since)));
+        restartWithDates(0);
+        assertHeldAfter(since, new long[][]{{598, 200}, {602, 100}});
+        assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first stop may have been both, and the second a correction of the clocks", withExceptions = AssertionError.class)
+    void itAgesOneFromBetweenTwoStopsThoughTheClocksAreBehind() {
+        restartWithDates(-DAY);
+        long since = applied(order).time();
+        long start = world.date(0);
+        world.pass(20_000_000);
+        restartWithDates(-DAY);
+        long placed = world.date(0) + DAY;
+        hold(700);
+        world.pass(20_000_000);
+        restartWithDates(-DAY);
+        world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - start)));
+        restartWithDates(0);
+        assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
+    }
+
+    @Test
+    @ExpectedToFail(value = "this looks exactly like two stops with clocks that are right", withExceptions = AssertionError.class)
+    void itAgesNoHoldFromAfterAStopThatTheClocksLeftOut() {
+        long since = applied(order).time();
+        world.pass(20_000_000);
+        restartWithDates(-10_000_000);
+        long placed = world.date(0) + 10_000_000;
+        hold(700);
+        restartWithDates(0);
+        world.await(gateway.witness(0, new Command.Witness(since, 0, world.date(0) - since)));
+        assertHeldAfter(placed, new long[][]{{698, 100}, {702, 0}});
+    }
+
+    /** Ledger time has left out 9 s of what the witness saw, and none of the jump has really passed. */
+    @Test
+    void whatRanSlowIsNotTakenForPartOfALeap() {
+        setDates(-30_000_000);
+        sweepAfter(640_000_000);
+        long slowed = world.shard(0).moment().slowedMicros();
+        long since = hold(1000).time();
+        long placed = world.date(0) + 30_000_000;
+        sweepAfter(600_000_000);
+        restartWithDates(20_000_000);
+        long passed = world.date(0) - 20_000_000 - placed;
+        world.await(gateway.witness(0, new Command.Witness(since, slowed, passed)));
+        assertHeldAfter(placed + 20_000_000, new long[][]{{998, 100}, {1002, 0}});
     }
 
     @Test
@@ -382,6 +436,15 @@ final class ClockJumpsTest extends LedgerScript {
 
     private long held() {
         return account(ann).held().longValueExact();
+    }
+
+    /** @param steps each has the seconds since a date, and what is held then */
+    private void assertHeldAfter(long date, long[][] steps) {
+        for (long[] step : steps) {
+            world.pass(date + step[0] * 1_000_000 - world.date(0));
+            world.await(gateway.tick(0));
+            assertThat(held()).as("after %d s", step[0]).isEqualTo(step[1]);
+        }
     }
 
     private void claimOnly() {

@@ -436,7 +436,8 @@ public final class ShardHost {
                 crossCheck.add(shard.clock(), shard.digest());
                 soundTime.applied(index, batch, shard);
                 long now = loop.nanoTime() / 1000;
-                outages.applied(batch.stopwatch(), shard.clock(), now, timekeeper.ageOfLast(now));
+                if (outages.applied(batch.stopwatch(), shard.moment(), now, timekeeper.ageOfLast(now)))
+                    timekeeper.forgetAge();
                 lagMicros = shard.lagMicros();
                 merges.look(state.get().store(), loop.nanoTime());
                 long replyHash = opinions.applied(shard);

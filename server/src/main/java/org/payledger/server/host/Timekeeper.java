@@ -28,6 +28,12 @@ final class Timekeeper {
         long stopwatchAt(long nowMicros) {
             return reading.micros() + ageAt(nowMicros);
         }
+
+        /** How much further the date moved than the stopwatch, up to a later entry. That may have been an outage. */
+        long unseenUntil(Noted later) {
+            long logged = later.reading.micros() - reading.micros();
+            return logged > 0 ? Math.max(0, later.dateMicros - dateMicros - logged) : 0;
+        }
     }
 
     private final int shard;
@@ -50,6 +56,11 @@ final class Timekeeper {
                         dateMicros - writtenDateMicros);
         last = new Noted(reading, writtenDateMicros, Math.max(0, age), nowMicros);
         wroteLast = false;
+    }
+
+    /** Part of the last entry's age may have passed before it was written, and must not age what came since. */
+    synchronized void forgetAge() {
+        if (last != null) last = new Noted(last.reading, last.dateMicros, 0, last.atMicros);
     }
 
     /** Notes that an entry has been applied, whoever proposed it. */
@@ -95,7 +106,8 @@ final class Timekeeper {
         if (!wroteLast) {
             long seen = from.stopwatchAt(nowMicros);
             for (Noted peer : peers.values()) {
-                if (peer.reading.run() == from.reading.run()) seen = Math.max(seen, peer.stopwatchAt(nowMicros));
+                if (peer.reading.run() == from.reading.run())
+                    seen = Math.max(seen, peer.stopwatchAt(nowMicros) - peer.unseenUntil(from));
             }
             micros = Math.max(micros, Math.min(seen, from.reading.micros() + dateMicros - from.dateMicros));
         }

@@ -72,8 +72,7 @@ final class Maintenance implements AutoCloseable {
     private void tellOfOutage(ShardHost host) {
         Outages.Mark mark = host.outages().untold();
         if (mark == null || !host.replica().status().caughtUp()) return;
-        gateway.witness(host.number(), mark.ledgerMicros(), loop.nanoTime() / 1000 - mark.atMicros())
-                .thenRun(() -> host.outages().told(mark));
+        gateway.witness(host.number(), mark.wordAt(loop.nanoTime() / 1000)).thenRun(() -> host.outages().told(mark));
     }
 
     private void sweep() {

@@ -47,6 +47,15 @@ class TimekeeperTest {
         assertThat(keeper.read(6_000, 52_000)).isEqualTo(new Stopwatch(3, 2_900));
     }
 
+    /** The peer saw 4,000 pass before the last entry, which the log took for a leap. */
+    @Test
+    void whatAPeerSawBeforeTheLastEntryIsNotAddedAfterIt() {
+        Timekeeper keeper = new Timekeeper(0, () -> 7);
+        keeper.follow(new Stopwatch(3, 900), 54_900, 5_000, 54_900);
+        keeper.heard(1, new Sighting(0, new Stopwatch(3, 0), 50_000, 5_100), 5_000);
+        assertThat(keeper.read(6_000, 9_000_000)).isEqualTo(new Stopwatch(3, 2_100));
+    }
+
     @Test
     void aDateThatJumpsAddsNoTimeThatNoReplicaSaw() {
         Timekeeper keeper = new Timekeeper(0, () -> 7);

@@ -30,6 +30,8 @@ import org.payledger.simulator.Simulation;
 /** What outages and wrong clocks do to the time of whole nodes' shards, and so to their holds. */
 final class LedgerTimeTest {
     private static final int HOLD_SECONDS = 100;
+    /** It outlasts the ten minutes for which nodes doubt a jump. */
+    private static final int LONG_HOLD_SECONDS = 700;
 
     private final Simulation simulation = new Simulation(1);
     private final Diary diary = new Diary(simulation.scheduler(), _ -> {});
@@ -96,10 +98,8 @@ final class LedgerTimeTest {
     void itIsHeardThoughLedgerTimeOnceRanSlow() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        for (int seconds : List.of(-3, 3)) {
-            cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(seconds)));
-            cluster.scheduler.runFor(Duration.ofSeconds(4));
-        }
+        shiftClocksAndWait(cluster, -3);
+        shiftClocksAndWait(cluster, 3);
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
@@ -175,13 +175,7 @@ final class LedgerTimeTest {
 
     @Test
     void oneClockThatIsAheadNeitherStopsACaptureNorExcusesALateOne() {
-        var cluster = new Cluster(simulation, Plan.calm(), diary);
-        cluster.machine(1).shiftClock(Duration.ofHours(1));
-        cluster.ids().forEach(cluster::start);
-        cluster.demand("a cluster that is well", cluster::isWell);
-        openAccounts(cluster);
-        cluster.machine(2).kill();
-        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        Cluster cluster = withTwoClocksApartBy(Duration.ofHours(1));
         Order timely = captureOf(cluster, "timely", 15);
         assertApplied(cluster, "capture", timely);
         assertApplied(cluster, "back", new Order.Transfer("shop", "ann", 10, "USD", Metadata.NONE));
@@ -198,26 +192,83 @@ final class LedgerTimeTest {
 
     /** The clocks have gone back 2 s, so they reach the hold's expiry time that much later. */
     @Test
-    @ExpectedToFail(value = "its word is not taken for a time in which ledger time ran slow", withExceptions = AssertionError.class)
     void andThoughItRanSlowDuringTheOutage() {
         Cluster cluster = started(Plan.calm());
         long expiry = placeHold(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(-2)));
+        shiftClocks(cluster, Duration.ofSeconds(-2));
         cluster.scheduler.runFor(Duration.ofSeconds(2));
         simulation.network().heal();
         assertHoldEndsAt(cluster, expiry + Duration.ofSeconds(2).toNanos());
     }
 
+    /** The stop makes no leap until the clocks are put right. */
+    @ParameterizedTest
+    @CsvSource({"20, false", "20, true", "3600, false", "3600, true"})
+    void andThoughClocksThatWereBehindHidTheOutage(int secondsBehind, boolean rightBeforeItsReturn) {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
+        shiftClocksAndWait(cluster, -secondsBehind);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        if (rightBeforeItsReturn) shiftClocksAndWait(cluster, secondsBehind);
+        simulation.network().heal();
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        if (!rightBeforeItsReturn) shiftClocksAndWait(cluster, secondsBehind);
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    /** Its own date then says nothing of how old the entries are that it has missed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andThoughTheClocksWentBackWhileItWasBehind(boolean beforeTheOutage) {
+        Cluster cluster = started(Plan.calm());
+        long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
+        List.of(0, 1).forEach(id -> simulation.network().cut(id, 2));
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        if (beforeTheOutage) shiftClocksAndWait(cluster, -3600);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        if (!beforeTheOutage) shiftClocksAndWait(cluster, -3600);
+        simulation.network().heal();
+        cluster.scheduler.runFor(Duration.ofSeconds(10));
+        shiftClocksAndWait(cluster, 3600);
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    /** The hold lives through the leap that the stop makes in the end, but not through the stop. */
+    @Test
+    void itsWordShortensNoHoldFromAfterAHiddenOutage() {
+        Cluster cluster = started(Plan.calm());
+        openAccounts(cluster);
+        shiftClocksAndWait(cluster, -20);
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        long expiry = placeHold(cluster, LONG_HOLD_SECONDS);
+        // After a step of over 5 s, the two would wait for the third.
+        for (int step = 0; step < 5; step++)
+            shiftClocksAndWait(cluster, 4);
+        cluster.scheduler.runFor(Duration.ofSeconds(610));
+        simulation.network().heal();
+        assertHoldEndsAt(cluster, expiry);
+    }
+
+    /** Its date does not show that the outage came before the last entry. The others return with clocks that have jumped. */
+    @Test
+    void aWitnessWhoseClockIsAheadAddsNoOutageToALaterElection() {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(2).shiftClock(Duration.ofHours(1));
+        openAccounts(started(cluster));
+        restartTwoWhileTheThirdIsCutOff(cluster);
+        simulation.network().heal();
+        cluster.scheduler.runFor(Duration.ofSeconds(5));
+        long expiry = placeHold(cluster);
+        List.of(0, 1).forEach(id -> cluster.machine(id).kill());
+        List.of(0, 1).forEach(id -> cluster.machine(id).shiftClock(Duration.ofSeconds(30)));
+        List.of(0, 1).forEach(cluster::start);
+        assertHoldEndsAt(cluster, expiry);
+    }
+
     @Test
     void norIsAStopTakenForProofOfAClockThatIsAheadByAsMuch() {
-        var cluster = new Cluster(simulation, Plan.calm(), diary);
-        cluster.machine(1).shiftClock(Duration.ofSeconds(5));
-        cluster.ids().forEach(cluster::start);
-        cluster.demand("a cluster that is well", cluster::isWell);
-        openAccounts(cluster);
-        cluster.machine(2).kill();
-        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        Cluster cluster = withTwoClocksApartBy(Duration.ofSeconds(5));
         Order late = captureOf(cluster, "late", 20);
         long expiry = cluster.scheduler.nowNanos() + Duration.ofSeconds(20).toNanos();
         List.of(0, 1).forEach(id -> cluster.machine(id).kill());
@@ -233,11 +284,7 @@ final class LedgerTimeTest {
 
     @Test
     void withOneNodeDownAClockThatIsBehindDoesNotSlowLedgerTime() {
-        var cluster = new Cluster(simulation, Plan.calm(), diary);
-        cluster.machine(1).shiftClock(Duration.ofHours(-1));
-        cluster.ids().forEach(cluster::start);
-        cluster.demand("a cluster that is well", cluster::isWell);
-        cluster.machine(2).kill();
+        Cluster cluster = withTwoClocksApartBy(Duration.ofHours(-1));
         cluster.scheduler.runFor(Duration.ofMinutes(3));
         long time = call(cluster, gateway -> gateway.tick(0));
         assertThat(cluster.machine(0).wallMicros() - time).isBetween(-100_000L, 100_000L);
@@ -246,14 +293,8 @@ final class LedgerTimeTest {
     /** Ledger time has missed two stops of 4 s, and so the hold's expiry time is as much too early. */
     @Test
     void aHoldKeepsItsLifeWhenTheThirdClockProvesTheLaterOneRight() {
-        var cluster = new Cluster(simulation, Plan.calm(), diary);
-        cluster.machine(1).shiftClock(Duration.ofHours(-1));
-        cluster.ids().forEach(cluster::start);
-        cluster.demand("a cluster that is well", cluster::isWell);
-        openAccounts(cluster);
+        Cluster cluster = withTwoClocksApartBy(Duration.ofHours(-1));
         assertApplied(cluster, "more", new Order.Transfer("funding:USD", "ann", 10, "USD", Metadata.NONE));
-        cluster.machine(2).kill();
-        cluster.scheduler.runFor(Duration.ofSeconds(35));
         restartTwoWhileTheThirdIsCutOff(cluster);
         restartTwoWhileTheThirdIsCutOff(cluster);
         simulation.network().heal();
@@ -306,7 +347,7 @@ final class LedgerTimeTest {
         call(cluster, gateway -> gateway.tick(0));
         assertThat(cluster.leadersOf(1)).isEmpty();
         cluster.ids().forEach(id -> cluster.machine(id).kill());
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofDays(365)));
+        shiftClocks(cluster, Duration.ofDays(365));
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
 
@@ -320,11 +361,11 @@ final class LedgerTimeTest {
         Cluster cluster = started(Plan.calm());
         placeHold(cluster);
         Order capture = captureOf(cluster, "hold", HOLD_SECONDS);
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(1)));
+        shiftClocks(cluster, Duration.ofHours(1));
         assertThatThrownBy(() -> call(cluster, gateway -> gateway.submit("capture", capture)))
                 .hasMessage("the clocks have jumped past the hold's expiry time");
 
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(-1)));
+        shiftClocks(cluster, Duration.ofHours(-1));
         assertApplied(cluster, "capture", capture);
     }
 
@@ -332,7 +373,7 @@ final class LedgerTimeTest {
     void aHoldThatIsPlacedDuringAJumpCanBeCapturedOnceLedgerTimeHasFollowed() {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(1)));
+        shiftClocks(cluster, Duration.ofHours(1));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         Order capture = captureOf(cluster, "hold", 1800);
         cluster.scheduler.runFor(Duration.ofSeconds(610));
@@ -346,11 +387,11 @@ final class LedgerTimeTest {
     void wrongClocksHideNoFullStopFromACapture(int hoursBeforeTheHold, int hoursDuringTheStop) {
         Cluster cluster = started(Plan.calm());
         openAccounts(cluster);
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(hoursBeforeTheHold)));
+        shiftClocks(cluster, Duration.ofHours(hoursBeforeTheHold));
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         Order capture = captureOf(cluster, "hold", 15);
         cluster.ids().forEach(id -> cluster.machine(id).kill());
-        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(Duration.ofHours(hoursDuringTheStop)));
+        shiftClocks(cluster, Duration.ofHours(hoursDuringTheStop));
         cluster.scheduler.runFor(Duration.ofSeconds(16));
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
@@ -359,10 +400,32 @@ final class LedgerTimeTest {
     }
 
     private Cluster started(Plan plan) {
-        var cluster = new Cluster(simulation, plan, diary);
+        return started(new Cluster(simulation, plan, diary));
+    }
+
+    private static Cluster started(Cluster cluster) {
         cluster.ids().forEach(cluster::start);
         cluster.demand("a cluster that is well", cluster::isWell);
         return cluster;
+    }
+
+    /** Node 1 has a wrong clock, and node 2 has been down for so long that its own is forgotten. The accounts are open. */
+    private Cluster withTwoClocksApartBy(Duration error) {
+        var cluster = new Cluster(simulation, Plan.calm(), diary);
+        cluster.machine(1).shiftClock(error);
+        openAccounts(started(cluster));
+        cluster.machine(2).kill();
+        cluster.scheduler.runFor(Duration.ofSeconds(35));
+        return cluster;
+    }
+
+    private static void shiftClocks(Cluster cluster, Duration step) {
+        cluster.ids().forEach(id -> cluster.machine(id).shiftClock(step));
+    }
+
+    private static void shiftClocksAndWait(Cluster cluster, int seconds) {
+        shiftClocks(cluster, Duration.ofSeconds(seconds));
+        cluster.scheduler.runFor(Duration.ofSeconds(4));
     }
 
     private void restartTwoWhileTheThirdIsCutOff(Cluster cluster) {
@@ -379,11 +442,15 @@ final class LedgerTimeTest {
         return cluster.ids().stream().filter(id -> !cluster.leadersOf(0).contains(id)).toList();
     }
 
-    /** Returns when it should expire, on the scheduler's clock. */
     private static long placeHold(Cluster cluster) {
+        return placeHold(cluster, HOLD_SECONDS);
+    }
+
+    /** Returns when it should expire, on the scheduler's clock. */
+    private static long placeHold(Cluster cluster, int seconds) {
         openAccounts(cluster);
-        captureOf(cluster, "hold", HOLD_SECONDS);
-        return cluster.scheduler.nowNanos() + Duration.ofSeconds(HOLD_SECONDS).toNanos();
+        captureOf(cluster, "hold", seconds);
+        return cluster.scheduler.nowNanos() + Duration.ofSeconds(seconds).toNanos();
     }
 
     /** Places a hold, unless the key has already. */
