@@ -11,6 +11,8 @@ import org.payledger.ledger.store.Store;
 final class ClockSteps {
     /** Clocks that have come so many times nearer to where they once were have been put right, and so tell of no stop. */
     private static final int NEARER = 8;
+    /** Clocks that are already behind at the first note were once level with ledger time, and may return there. */
+    private static final long BEFORE_THE_FIRST = 0;
 
     /** How far the clocks were beyond the time that had been seen. Only the differences mean anything. */
     final Lags offsets;
@@ -19,16 +21,20 @@ final class ClockSteps {
         offsets = new Lags(store, RowKeys.CLOCK_STEPS);
     }
 
-    void note(long time, long offset) {
-        if (offsets.isEmpty()) offsets.put(time, offset);
-        else
+    /** @param behindMicros how far the clocks are behind ledger time */
+    void note(long time, long offset, long behindMicros) {
+        if (offsets.isEmpty()) {
+            if (behindMicros > Leaps.TOLERANCE_MICROS) offsets.put(BEFORE_THE_FIRST, offset + behindMicros);
+            offsets.put(time, offset);
+        } else {
             offsets.note(time, offset);
+        }
     }
 
     /** The length of each step since a time, by its own time. One that went back is negative. */
     Map<Long, Long> after(long time) {
         Map<Long, Long> steps = new TreeMap<>();
-        offsets.after(time).forEach((at, offset) -> steps.put(at, offset - offsets.atOrFirst(at - 1)));
+        offsets.after(noted(time)).forEach((at, offset) -> steps.put(at, offset - offsets.at(at - 1)));
         return steps;
     }
 
@@ -38,15 +44,20 @@ final class ClockSteps {
      * @param leapt how far ledger time has leapt since, which includes a stop that only other shards' time has shown
      */
     long microsSince(long time, long leapt) {
-        long then = offsets.atOrFirst(time);
+        long then = offsets.at(noted(time));
         long now = offsets.at(Long.MAX_VALUE);
         long ahead = after(time).values().stream().mapToLong(step -> Math.max(0, step)).sum();
         // Steps ahead that the clocks have taken back were no time. If they are now much further back, that proves nothing.
         long unseen = Math.min(Math.max(ahead, leapt), Math.abs(now - then));
-        for (long earlier : offsets.upTo(time).values()) {
+        for (long earlier : offsets.upTo(noted(time)).values()) {
             if (Math.abs(now - earlier) < Math.abs(then - earlier) / NEARER)
                 unseen = Math.min(unseen, Math.abs(now - earlier));
         }
         return unseen;
+    }
+
+    /** The first note stands for all earlier times. */
+    private long noted(long time) {
+        return Math.max(time, offsets.firstTimeAfter(BEFORE_THE_FIRST));
     }
 }

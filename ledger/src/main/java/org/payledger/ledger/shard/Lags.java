@@ -2,6 +2,7 @@ package org.payledger.ledger.shard;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.payledger.ledger.protocol.Gap;
@@ -41,8 +42,9 @@ final class Lags {
         return last == null ? 0 : last.getValue();
     }
 
-    long atOrFirst(long time) {
-        return lags.isEmpty() ? 0 : at(Math.max(time, lags.firstKey()));
+    /** When the first lag after a time began, or 0. */
+    long firstTimeAfter(long time) {
+        return Objects.requireNonNullElse(lags.higherKey(time), 0L);
     }
 
     /** When the last lag began, or 0. */

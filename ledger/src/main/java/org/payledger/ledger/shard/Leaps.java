@@ -94,8 +94,8 @@ final class Leaps {
         if (tie > TOLERANCE_MICROS && totals.containsKey(time)) ties.put(time, tie);
         // A tie that ends in a stop is dated before the leap, which would otherwise seem to prove it right.
         ties.note(header.ageing.watchedUntil(stopwatch) || tie >= ties.at(time) ? time : time - 1, tie);
-        if (header.follows(RuleVersion.V0_5))
-            steps.note(time, clocks() - (time - microsUpTo(time) + slowing.totalMicros()));
+        if (header.follows(RuleVersion.V0_5) && time >= Ageing.BEFORE_ANY_LEDGER)
+            steps.note(time, clocks() - (time - microsUpTo(time) + slowing.totalMicros()), time - clocks());
     }
 
     /** Called before another shard's time carries the clock forward. */

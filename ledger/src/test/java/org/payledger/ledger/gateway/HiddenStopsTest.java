@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.AccountDefinition;
@@ -15,6 +16,7 @@ import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.Refusal;
+import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.simulation.World;
@@ -178,18 +180,38 @@ final class HiddenStopsTest extends LedgerScript {
 
     @Test
     void leapsFromBeforeVersion5AreNotTakenForALaterStop() {
-        var old = new World(1, LedgerRules.defaults(1), 1, 0);
-        old.follow(RuleVersion.V0_4);
-        Gateway caller = old.newGateway();
-        old.await(caller.createAccount(new AccountDefinition(ann, AccountKind.CUSTOMER, USD, 100, 0)));
-        old.await(caller.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
-        old.pass(DAY);
-        old.restart(0);
-        var hold = value(old.await(caller.submit("hold", new Order.Hold(ann, shop, 100, USD, 20, Metadata.NONE))));
-        old.follow(RuleVersion.V0_5);
-        old.await(caller.tick(0));
-        old.setDate(0, -HOUR);
-        value(old.await(caller.submit("capture", new Order.Capture(hold.id(), 100, 0, Metadata.NONE))));
+        var old = new SmallLedger(RuleVersion.V0_4);
+        old.stop(DAY, 0);
+        Order capture = old.captureOf("hold", 20);
+        old.finalizeUpgrade();
+        old.world.setDate(0, -HOUR);
+        old.assertApplied(capture);
+    }
+
+    /** The shard has no note of where the clocks were before they went back. */
+    @ParameterizedTest
+    @CsvSource({"0, -86400", "0, 0", "40, -86400", "40, 0"})
+    void clocksThatWereBehindBeforeVersion5CostAHoldOnlyItsStops(long stopSeconds, long offsetSeconds) {
+        var old = new SmallLedger(RuleVersion.V0_4);
+        old.stop(0, -DAY);
+        Order brief = old.captureOf("brief", 39);
+        Order lasting = old.captureOf("lasting", 43);
+        old.finalizeUpgrade();
+        old.stop(stopSeconds * SECOND, offsetSeconds * SECOND);
+        if (stopSeconds == 0) old.assertApplied(brief);
+        else
+            assertThatThrownBy(() -> old.assertApplied(brief)).isInstanceOf(Unavailable.class);
+        old.assertApplied(lasting);
+    }
+
+    @Test
+    void soDoThoseThatAreBehindWhenAShardIsAdded() {
+        var grown = new SmallLedger(RuleVersion.V0_5);
+        grown.stop(0, -DAY);
+        grown.moveToTheSecondShard();
+        Order capture = grown.captureOf("hold", 20);
+        grown.stop(0, 0);
+        grown.assertApplied(capture);
     }
 
     /** Each month has two full stops and a wrong date, and the longest hold lives through all of those of its year. */
@@ -228,6 +250,45 @@ final class HiddenStopsTest extends LedgerScript {
         int[] rows = {0};
         world.store(0).scan(Table.REGISTERS, new byte[0], (_, _) -> ++rows[0] > 0);
         return rows[0];
+    }
+
+    /** One shard with both accounts, and a second that has yet to run. */
+    private final class SmallLedger {
+        final World world = new World(1, LedgerRules.defaults(1), 1, 1);
+        Gateway caller = world.newGateway();
+
+        SmallLedger(RuleVersion version) {
+            world.follow(version);
+            world.await(caller.createAccount(new AccountDefinition(ann, AccountKind.CUSTOMER, USD, 200, 0)));
+            world.await(caller.createAccount(new AccountDefinition(shop, AccountKind.MERCHANT, USD, 0, 0)));
+        }
+
+        void stop(long micros, long offset) {
+            world.pass(micros);
+            IntStream.range(0, 2).forEach(shard -> world.setDate(shard, offset));
+            IntStream.range(0, 2).forEach(world::restart);
+            world.await(caller.tick(0));
+        }
+
+        void finalizeUpgrade() {
+            world.follow(RuleVersion.V0_5);
+            world.await(caller.tick(0));
+        }
+
+        void moveToTheSecondShard() {
+            world.await(caller.moveSlots(0, SlotMap.SLOTS, 1));
+            world.adoptMove(0, SlotMap.SLOTS, 1);
+            caller = world.newGateway();
+        }
+
+        Order captureOf(String key, long seconds) {
+            Order hold = new Order.Hold(ann, shop, 100, USD, seconds, Metadata.NONE);
+            return new Order.Capture(value(world.await(caller.submit(key, hold))).id(), 100, 0, Metadata.NONE);
+        }
+
+        void assertApplied(Order capture) {
+            value(world.await(caller.submit("capture " + ((Order.Capture) capture).hold().position(), capture)));
+        }
     }
 
     /** A stop of 40 s outlasts one of these. */
