@@ -16,12 +16,20 @@ eight times nearer to where they once were have been put right, and only the rem
 
 The second version counted steps only while the clocks were still behind. The tester of the fix, a model, then had holds captured late once slow time had caught up, and after a stop that was longer than the step back.
 
-Frames could have carried the time that their sender has seen. That was not built: it changes every frame, and says nothing after a full stop, which the date does show.
+A third version was built for the stop that only another shard saw, and was left out. Each frame carried the end of its sender's last leap. A leap to another shard's time counted against a capture if that shard had seen all of it pass.
+`norIfTheyGoBackByTheLengthOfAStopThatAnotherShardSaw` then passed, but two new scripts failed.
+
+| Script | Result |
+|---|---|
+| The key, the customer and the merchant are all on the stopped shard, and the capture comes through a node that has just started | It was still captured late, since no frame from another shard had come |
+| Another shard's clocks jumped an hour, and the two shards next spoke two hours later, just after a hold was placed | The other shard had seen that hour pass too, so the new hold could never be captured |
+
+Three tests of `ClockJumpsTest` also had timely captures refused. Those were not traced, and may have been faults of the trial.
 
 **What is left, and why no fix is possible.** Take a stop of 40 s during which the clocks are set back by a day, and one of 1 s during which they are set back by 39 s less. The nodes start with the same files and readings in both. The second
 is also what undoing a jump at a restart looks like, after which captures must succeed. In the same way, a stop of 6 s with clocks that are 5 s behind equals a stop of 1 s during which they are put right.
 Any earlier stop may have been a jump, so the clocks may also seem to return to where they were before it. And to a shard that stops while its clocks go back by as much, another shard's time looks like a jump of that shard's clocks.
-Frames that carried the time that was seen could tell those two apart, so that last case has a fix left to try.
+To tell those apart, each new leader would have to hear from the other shards before its first capture, so that one dead shard would stop all captures after an election. That was not built.
 
 **Tests.** `HiddenStopsTest`, and `LedgerTimeTest.wrongClocksHideNoFullStopFromACapture`. Three tests of `HiddenStopsTest` are expected to fail.
 
