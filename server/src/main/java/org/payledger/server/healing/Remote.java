@@ -1,8 +1,11 @@
 package org.payledger.server.healing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -15,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.server.http.Problem;
 
@@ -57,6 +61,11 @@ public final class Remote implements AutoCloseable {
     /** Whether a request failed because its answer is too large to read. */
     public static boolean isTooLarge(Problem problem) {
         return problem.status() == HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE.code();
+    }
+
+    /** The answer's body, if a request failed with a 404. */
+    public static Optional<String> bodyOf404(Problem problem) {
+        return Stream.of(problem.getSuppressed()).map(Throwable::getMessage).findFirst();
     }
 
     /** Whether a request failed because its answer took too long, which a smaller one might not. */
@@ -104,9 +113,12 @@ public final class Remote implements AutoCloseable {
         if (status == 429 || asked.isPresent()) throttle.refused(asked.orElse(Duration.ZERO));
         String detail = host + " answered " + status;
         // A 401 passes once the operator has mended the key.
-        throw status == 400 || status == 403 || status == 404 || status == 410
+        Problem problem = status == 400 || status == 403 || status == 404 || status == 410
                 ? Problem.invalid(detail)
                 : Problem.unavailable(detail);
+        // A future's get() would take a cause for the failure itself.
+        if (status == 404) problem.addSuppressed(new FileNotFoundException(new String(body, UTF_8)));
+        throw problem;
     }
 
     /** The header is a number of seconds, or a date by the processor's clock. */

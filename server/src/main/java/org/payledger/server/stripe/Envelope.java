@@ -17,13 +17,14 @@ import tools.jackson.databind.node.MissingNode;
  * @param account the connected account, or empty for the platform's own
  * @param context the account that the event names without saying that it is a connected one, or empty. It may be the
  *        platform's own. Until {@link OwnAccount} has found that it is, it is the {@code account} too
+ * @param live false for an event of test mode
  * @param time in microseconds, or 0
  * @param seen when its object was as it shows, which for a thin event may be much later
  * @param request the API request that caused it, or empty
  * @param before its {@code previous_attributes}
  */
-record Envelope(String name, String type, String account, String context, long time, long seen, String request,
-        JsonNode before) {
+record Envelope(String name, String type, String account, String context, boolean live, long time, long seen,
+        String request, JsonNode before) {
     static final String REFUNDED = "charge.refunded";
 
     private static final long LATEST_SECOND = 1L << 40;
@@ -37,7 +38,8 @@ record Envelope(String name, String type, String account, String context, long t
         if (!account.matches("\\w{0,255}")) throw Problem.invalid("account is not an account's id");
         boolean connected = event.path("account").isString() || !account.equals(path);
         long time = micros(event.path("created"));
-        return new Envelope(nameOf(event), typeOf(event), account, connected ? "" : account, time, time,
+        return new Envelope(nameOf(event), typeOf(event), account, connected ? "" : account,
+                event.path("livemode").booleanValue(false), time, time,
                 idOf(event.path("request")), event.at("/data/previous_attributes"));
     }
 
@@ -52,19 +54,19 @@ record Envelope(String name, String type, String account, String context, long t
 
     /** The envelope of an object that was fetched because of this event. */
     Envelope fetched() {
-        return new Envelope(name, "", account, context, time, seen, "", MissingNode.getInstance());
+        return new Envelope(name, "", account, context, live, time, seen, "", MissingNode.getInstance());
     }
 
     /** The envelope of a thin event's own object, which was asked for at a time. */
     Envelope thin(Sighting.Kind kind, Instant fetched) {
         long asked = Math.max(time, ChronoUnit.MICROS.between(Instant.EPOCH, fetched));
         // A dispute's states are ordered by their times, and this state may be much later than the event.
-        return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context,
+        return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context, live,
                 kind == Sighting.Kind.DISPUTE ? asked : time, asked, "", MissingNode.getInstance());
     }
 
     Envelope ofOwnAccount() {
-        return new Envelope(name, type, "", context, time, seen, request, before);
+        return new Envelope(name, type, "", context, live, time, seen, request, before);
     }
 
     boolean is(String name) {

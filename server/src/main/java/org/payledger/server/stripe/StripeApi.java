@@ -1,5 +1,7 @@
 package org.payledger.server.stripe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -18,26 +20,33 @@ record StripeApi(@Nullable Remote remote) {
     static final String NOT_JSON = "the body is not valid JSON";
 
     Optional<JsonNode> object(Sighting.Kind kind, String id, String account) {
+        return object(kind, id, account, () -> {});
+    }
+
+    /** @param missing is run if Stripe itself says that the account has no such object */
+    Optional<JsonNode> object(Sighting.Kind kind, String id, String account, Runnable missing) {
         String expand = kind == Sighting.Kind.CHARGE ? "?expand%5B%5D=payment_intent" : "";
-        return get("/v1/" + kind.collection + "/", id, expand, account);
+        return get("/v1/" + kind.collection + "/", id, expand, account, missing);
     }
 
     Optional<JsonNode> balanceTransaction(String id, String account) {
-        return get("/v1/balance_transactions/", id, "", account);
+        return get("/v1/balance_transactions/", id, "", account, () -> {});
     }
 
     /** A page of a charge's newest refunds. */
     Optional<JsonNode> refunds(String charge, String account) {
-        return get("/v1/refunds?limit=100&charge=", charge, "", account);
+        return get("/v1/refunds?limit=100&charge=", charge, "", account, () -> {});
     }
 
-    private Optional<JsonNode> get(String prefix, String id, String suffix, String account) {
+    private Optional<JsonNode> get(String prefix, String id, String suffix, String account, Runnable missing) {
         if (remote == null || !id.matches("\\w+")) return Optional.empty();
         try {
             return Optional.of(read(remote.get(prefix + id + suffix, headers(account)).join().body()));
         } catch (CompletionException e) {
             Problem problem = Problem.of(e);
             if (problem.retryable()) throw problem;
+            Remote.bodyOf404(problem).map(body -> parse(body.getBytes(UTF_8)).at("/error/code").stringValue(""))
+                    .filter("resource_missing"::equals).ifPresent(_ -> missing.run());
             return Optional.empty();
         }
     }

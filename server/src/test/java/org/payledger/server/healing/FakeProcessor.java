@@ -22,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A processor's API on loopback. It demands {@link #API_KEY}. Its function returns a body, or just a status. It speaks
+ * A processor's API on loopback. It demands {@link #API_KEY}. Its function returns a body, a status, or both. It speaks
  * HTTP itself, since the JDK's server always sends the real time as its {@code Date}. Bodies are sent in Latin-1.
  */
 public final class FakeProcessor implements AutoCloseable {
@@ -62,12 +62,14 @@ public final class FakeProcessor implements AutoCloseable {
             String answer = head.contains("Authorization: Bearer " + API_KEY)
                     ? answers.apply(query(head))
                     : "401";
-            boolean bare = answer.matches("\\d{3}");
+            String status = answer.matches("(?s)\\d{3}( .*)?") ? answer.substring(0, 3) : "";
+            String body = answer.equals(status) ? "{}" : answer.substring(status.length());
             InstantSource time = clock;
-            socket.getOutputStream().write(("HTTP/1.1 " + (bare ? answer : "200") + " -\r\nConnection: close\r\n"
-                    + (time == null ? "" : "Date: " + DateFormatter.format(Date.from(time.instant())) + "\r\n")
-                    + (retryAfter == null ? "" : "Retry-After: " + retryAfter + "\r\n") + "\r\n"
-                    + (bare ? "{}" : answer)).getBytes(ISO_8859_1));
+            socket.getOutputStream()
+                    .write(("HTTP/1.1 " + (status.isEmpty() ? "200" : status) + " -\r\nConnection: close\r\n"
+                            + (time == null ? "" : "Date: " + DateFormatter.format(Date.from(time.instant())) + "\r\n")
+                            + (retryAfter == null ? "" : "Retry-After: " + retryAfter + "\r\n") + "\r\n"
+                            + body).getBytes(ISO_8859_1));
         } catch (IOException | UncheckedIOException _) {
             // The caller has gone.
         }

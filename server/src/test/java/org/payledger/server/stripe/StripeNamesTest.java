@@ -24,6 +24,7 @@ import org.payledger.server.healing.FakeProcessor;
 
 /** Which account a charge is of, and which payment it belongs to. */
 class StripeNamesTest extends StripeScript {
+    private static final String MISSING = "404 {\"error\":{\"code\":\"resource_missing\"}}";
     private static final String OWN = "acct_platform";
 
     StripeNamesTest(@TempDir Path dir) throws IOException {
@@ -60,6 +61,36 @@ class StripeNamesTest extends StripeScript {
         expect("pending 10000", "unmatched");
         assertThat(rig.node.get("/v1/payments/" + id + "/timeline").json().findValues("fact")).isNotEmpty()
                 .allMatch(fact -> !fact.required("trusted").asBoolean());
+    }
+
+    @Test
+    void stripeIsAskedThatOnlyOnce() {
+        rig.account.context = StripeRig.LISTED_ACCOUNT;
+        rig.answers = _ -> MISSING;
+        Sale sale = sale().pay();
+        rig.push();
+        assertThat(rig.api.requests).hasValue(1);
+        rig.answers = _ -> "503";
+        sale.refund(4_000);
+        rig.push();
+        expect("succeeded 6000");
+    }
+
+    /** The refusal is not Stripe's word that the charge is another's, or is about a test's charge. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"404|true", "403|true", MISSING + "|false"})
+    void noOtherRefusalMakesThePlatformAStranger(String refusal, boolean live) {
+        rig.account.context = OWN;
+        rig.answers = _ -> refusal;
+        new Sale(rig.account, 5, "usd", Map.of("payledger_key", "other")).authorize();
+        List<Event> first = rig.account.take();
+        first.forEach(event -> event.setLivemode(live));
+        rig.send(first);
+        assertThat(rig.api.requests).hasPositiveValue();
+        rig.answers = rig.account::answer;
+        sale().pay();
+        rig.push();
+        expect("succeeded 10000");
     }
 
     @ParameterizedTest
