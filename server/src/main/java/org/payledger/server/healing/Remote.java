@@ -37,9 +37,15 @@ public final class Remote implements AutoCloseable {
     private final String host;
     private final @Nullable String apiKey;
     private final Throttle throttle;
+    private final Duration timeout;
 
     /** @param spacing the least time between two requests */
     public Remote(URI url, @Nullable String apiKey, Duration spacing) {
+        this(url, apiKey, spacing, TIMEOUT);
+    }
+
+    Remote(URI url, @Nullable String apiKey, Duration spacing, Duration timeout) {
+        this.timeout = timeout;
         base = url.toString().replaceFirst("/$", "");
         // Messages name only the host, since a path may hold a secret.
         host = url.getHost();
@@ -65,12 +71,17 @@ public final class Remote implements AutoCloseable {
 
     /** The answer's body, if a request failed with a 404. */
     public static Optional<String> bodyOf404(Problem problem) {
-        return Stream.of(problem.getSuppressed()).map(Throwable::getMessage).findFirst();
+        return note(problem, FileNotFoundException.class).map(Throwable::getMessage);
     }
 
     /** Whether a request failed because its answer took too long, which a smaller one might not. */
     static boolean isTooSlow(Problem problem) {
-        return problem.getCause() instanceof TimeoutException;
+        return note(problem, TimeoutException.class).isPresent();
+    }
+
+    /** It is kept as suppressed, since a future's {@code get()} would give a cause in place of the problem. */
+    private static Optional<Throwable> note(Problem problem, Class<? extends Exception> type) {
+        return Stream.of(problem.getSuppressed()).filter(type::isInstance).findFirst();
     }
 
     private Answer exchange(HttpRequest request) {
@@ -85,7 +96,7 @@ public final class Remote implements AutoCloseable {
                     }));
             try {
                 // A request's own timeout would not cover a body that stalls.
-                CompletableFuture.anyOf(tooLarge, exchange).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                CompletableFuture.anyOf(tooLarge, exchange).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
                 if (tooLarge.isDone()) {
                     throw Problem.tooLarge(host + " answered with over " + (MAX_BODY_BYTES >> 20) + " MiB");
                 }
@@ -96,7 +107,7 @@ public final class Remote implements AutoCloseable {
         } catch (ExecutionException | TimeoutException | InterruptedException e) {
             Problem problem = Problem
                     .unavailable("no answer from " + host + ": " + (e.getCause() == null ? e : e.getCause()));
-            if (e instanceof TimeoutException) problem.initCause(e);
+            if (e instanceof TimeoutException) problem.addSuppressed(e);
             throw problem;
         }
     }
@@ -116,7 +127,6 @@ public final class Remote implements AutoCloseable {
         Problem problem = status == 400 || status == 403 || status == 404 || status == 410
                 ? Problem.invalid(detail)
                 : Problem.unavailable(detail);
-        // A future's get() would take a cause for the failure itself.
         if (status == 404) problem.addSuppressed(new FileNotFoundException(new String(body, UTF_8)));
         throw problem;
     }
