@@ -40,6 +40,8 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      */
     record Turn(String refund, long time, Way way, List<Long> dated, int seen) {
         private static final int MAX_DATES = 8;
+        /** Several types of event tell of one change, and their times may differ a little. */
+        private static final long SAME_CHANGE_MICROS = 60_000_000;
         private static final Comparator<Turn> ORDER = Comparator.comparing((Turn turn) -> turn.way == Way.FAILED)
                 .thenComparingLong(Turn::time).thenComparing(Turn::way);
 
@@ -70,8 +72,10 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
 
         private Turn join(Turn news) {
             Turn later = ORDER.compare(this, news) >= 0 ? this : news;
+            Stream<Long> fresh = news.dated.stream()
+                    .filter(date -> dated.stream().noneMatch(known -> Math.abs(date - known) < SAME_CHANGE_MICROS));
             return new Turn(refund, later.time, later.way,
-                    Stream.concat(dated.stream(), news.dated.stream()).distinct().limit(MAX_DATES).toList(),
+                    Stream.concat(dated.stream(), fresh).limit(MAX_DATES).toList(),
                     way != Way.RETURNED && later.way == Way.RETURNED ? returns() + 1 : seen);
         }
     }

@@ -141,6 +141,32 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
+    void orThoughTwoTypesOfEventTellOfItASecondApart() {
+        var refund = sale().pay().refund(3_000);
+        refund.setStatus("requires_action");
+        for (String type : List.of("refund.updated", "charge.refund.updated")) {
+            rig.account.second++;
+            rig.account.emit(type, refund, Map.of("status", "succeeded"));
+            rig.push();
+            if (type.equals("refund.updated")) closeFirstException();
+            expect("succeeded 7000");
+        }
+    }
+
+    @Test
+    void twoReturnsAreCountedThoughTheSuccessBetweenThemIsLate() {
+        var refund = sale().pay().refund(3_000);
+        refund.setStatus("requires_action");
+        for (int turn = 0; turn < 2; turn++) {
+            rig.account.second += 61;
+            rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+            rig.push();
+            expect("succeeded 7000", "unfollowed");
+            closeFirstException();
+        }
+    }
+
+    @Test
     void soIsOneThatOnlyThinEventsTellOf() {
         var refund = sale().pay().refund(3_000);
         rig.push();

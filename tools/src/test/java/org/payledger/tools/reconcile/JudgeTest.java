@@ -220,6 +220,12 @@ class JudgeTest {
                 .isEqualTo("charge excused");
     }
 
+    @Test
+    @ExpectedToFail(value = "a return that ends in a success is no fact", withExceptions = AssertionError.class)
+    void aRefundMayComeBackAndBePaidAgain() {
+        assertThat(judge(NEW, refunded(150), charge(1000), refund(-300), refund(300), refund(-300))).isEmpty();
+    }
+
     private static String judge(List<Clue> facts, Clue... rows) {
         return judge(Stream.concat(facts.stream(), Stream.of(rows)).toArray(Clue[]::new));
     }
