@@ -8,7 +8,7 @@
 
 **Fix.** From cluster version 5, a key's first claim, and a further notice, first list what has had its time. They go by the janitor's own verdict.
 
-A key's notices share one day, which starts again with each new one, so that none is applied without those before it. That is as it was meant, and the promises now say so.
+A new notice also [restarted the day of those before it](new-notice-restarts-the-day.md).
 
 **Test.** `AnomaliesTest.aFactIsNotAppliedAfterTheWindowEvenIfNoSweepHasComeToIt`.
 

@@ -15,5 +15,4 @@ It sends no notice and asks Stripe nothing, since [moving money spoiled right bo
 
 **What did not work.** The first build passed its test and stalled the walk on a real node, since it went on from the wrong thread. The test now checks the thread.
 
-**What stays.** A failure that still waits for its key's payment at `finalize` is not in the journal yet, so only `reconcile` or the charge's next event finds its refund
-(`soIsOneWhosePaymentIsMadeOnlyAfterwards`, which is expected to fail). No fix was built. It would have to follow each waiting notice from shard to shard until its payment is made.
+A failure that [still waited for its payment](waiting-failure-escapes-backfill.md) at `finalize` needed a fix of its own.

@@ -954,7 +954,7 @@ components:
     as_of: {name: as_of, in: query, description: A past time. A future one is 400., schema: {$ref: '#/components/schemas/Time'}}
     from: {name: from, in: query, description: Only what came after this time., schema: {$ref: '#/components/schemas/Time'}}
     to: {name: to, in: query, description: Only what came up to this time. Defaults to now., schema: {$ref: '#/components/schemas/Time'}}
-    cursor: {name: cursor, in: query, description: The `next_cursor` of the page before. It gets 400 if a restore or a forced quorum has changed the pages., schema: {type: string}}
+    cursor: {name: cursor, in: query, description: The `next_cursor` of the page before. It gets 400 from another list or if a restore or a forced quorum has changed the pages., schema: {type: string}}
     limit:
       name: limit
       in: query
