@@ -14,11 +14,9 @@ import org.payledger.ledger.protocol.Reply;
 
 /** Carries out one shard's walk over its past from before cluster version 5. It may die at any step. */
 record Backfiller(Gateway gateway, int shard, FailedCharges charges) {
-    private static final int SINCE_VERSION = 5;
-
     /** Does one page, and completes with whether there was one. */
     CompletableFuture<Boolean> step() {
-        if (gateway.clusterVersion() < SINCE_VERSION) return completedFuture(false);
+        if (gateway.clusterVersion() < Gateway.VERSION_5) return completedFuture(false);
         return gateway.calls.read(shard, new Query.Backfill()).thenCompose(reply -> {
             if (!(reply instanceof Reply.Backfill page)) return completedFuture(false);
             var byOwner = page.uses().stream().collect(

@@ -39,9 +39,10 @@ import org.payledger.ledger.protocol.Reply;
 public final class Gateway {
     /** Stands for this release's own cluster version, at which no request has to be looked at. */
     public static final int ALL_SWITCHED_ON = Integer.MAX_VALUE;
+    /** The {@link #clusterVersion} at which the rules of release 0.5.0 are on. */
+    public static final int VERSION_5 = 5;
 
     private static final int REGISTERS_SHARD = 0;
-    private static final int VERSION_5 = 5;
 
     final LedgerRules rules;
     final Calls calls;

@@ -19,7 +19,6 @@ import org.payledger.ledger.protocol.Reply;
  * leads to the new transaction for as long as the key is retained.
  */
 final class LostIds {
-    private static final int FIRST_VERSION_WITH_ID_LOST = 5;
     private static final Reply DEAD_END = Reply.Refused.of(Refusal.Reason.ID_LOST);
 
     private final Calls calls;
@@ -78,7 +77,7 @@ final class LostIds {
 
     /** Whether a shard can be told that an id is lost for good, or that an order has been amended. */
     boolean areShardsTold() {
-        return clusterVersion.getAsInt() >= FIRST_VERSION_WITH_ID_LOST;
+        return clusterVersion.getAsInt() >= Gateway.VERSION_5;
     }
 
     /** The transaction that an id leads to, or nothing if it never will. It fails while that is yet to be seen. */

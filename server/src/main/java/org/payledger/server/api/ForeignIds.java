@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.Hashes;
 import org.payledger.ledger.model.Order;
@@ -15,8 +16,6 @@ import org.payledger.ledger.model.TransactionId;
  * that of the path as it was spelt. Those keys must still replay.
  */
 final class ForeignIds {
-    private static final int FIRST_VERSION_WITH_DIGESTS = 5;
-
     private ForeignIds() {}
 
     static TransactionId of(String text) {
@@ -36,7 +35,7 @@ final class ForeignIds {
         boolean foreign = Objects.requireNonNull(order.subject()).position() == TransactionId.UNREACHED_POSITION;
         if (!foreign && text.equals(spelt)) return List.of(order);
         Order earlier = foreign ? order.about(byHashCode(text)) : order;
-        return Stream.of(clusterVersion < FIRST_VERSION_WITH_DIGESTS ? earlier : order, order, earlier,
+        return Stream.of(clusterVersion < Gateway.VERSION_5 ? earlier : order, order, earlier,
                 order.about(byHashCode(spelt))).distinct().toList();
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.payledger.ledger.gateway.Delivery;
+import org.payledger.ledger.gateway.Gateway;
 import org.payledger.ledger.model.Charge;
 import org.payledger.ledger.model.Notice;
 import org.payledger.server.api.Notification;
@@ -21,8 +22,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, boolean ignoreUnnamed,
         ConnectedAccounts connected, Envelope event) {
-    private static final int FIRST_VERSION_THAT_ENDS_REQUESTS = 5;
-
     Result follow(Sighting sighting) {
         boolean agrees = true;
         for (int attempt = 0; attempt < Docket.ATTEMPTS; attempt++) {
@@ -126,7 +125,7 @@ record Follower(BackgroundGateway ledger, ChargeFiles files, StripeApi api, bool
 
     private Docket docket() {
         return new Docket(ledger, files, ignoreUnnamed,
-                ledger.gateway().clusterVersion() < FIRST_VERSION_THAT_ENDS_REQUESTS);
+                ledger.gateway().clusterVersion() < Gateway.VERSION_5);
     }
 
     private Result deliver(ChargeFile file, Naming naming, List<Notice> notices) {
