@@ -7,9 +7,6 @@ import org.payledger.ledger.store.Table;
 
 /** Takes the {@link Gap}s of each shard whose claims arrive, so that a move makes none of them older. */
 final class InheritedGaps {
-    /** Its row has the shard's first time, before which it wrote no other. */
-    private static final byte[] BORN = RowKeys.concat(RowKeys.TERRITORY, new byte[]{'b'});
-
     private final Rows<Long> times;
     private final Header header;
 
@@ -24,10 +21,10 @@ final class InheritedGaps {
             ageing.inherit(bequest, header.clock);
             return;
         }
-        Long born = times.get(BORN);
+        Long born = times.get(RowKeys.BORN);
         if (born == null) {
             born = ageing.firstTime();
-            times.put(BORN, born);
+            times.put(RowKeys.BORN, born);
             ageing.inherit(bequest, header.clock);
         }
         // Until the horizon passes its first time no row has left the store, so all replicas get the same ones back.

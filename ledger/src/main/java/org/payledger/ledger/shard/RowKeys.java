@@ -39,6 +39,8 @@ public final class RowKeys {
     static final byte[] TURN = {'T'};
     static final byte[] PACKED = {'p'};
     static final byte[] BACKFILL = {'B'};
+    /** The shard's first time, before which it wrote no row. */
+    static final byte[] BORN = {'b'};
     static final byte[] WAITED_FAILURES = {'f'};
 
     static final int SLOT_BYTES = 2;
