@@ -14,6 +14,6 @@ This can take the target's horizon back, which is safe only while no row can hav
 
 **What is left.** It changes how entries are applied, so a growth at version 4 still has the bug. Finalize first. Slots that move to a shard which is older than a key's life get no more time either, as when stray slots return after a forced quorum.
 
-**Tests.** `MovedKeysTest`, whose `alsoAtVersion4` is expected to fail.
+**Tests.** `MovedKeysTest`, whose `alsoAtVersion4` and `alsoOnAnOldTarget` are expected to fail.
 
 **Cost.** One row for each new shard, and one more parcel for each move. A key that has moved lasts longer, and gets 503 meanwhile, if another source of its new shard was down for longer than its own.

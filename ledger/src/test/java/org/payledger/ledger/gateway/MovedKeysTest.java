@@ -83,6 +83,17 @@ final class MovedKeysTest {
         assertThat(isReplayed(key)).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "its horizon cannot go back", withExceptions = AssertionError.class)
+    void alsoOnAnOldTarget() {
+        move(0);
+        String key = paidOn(1);
+        run(29 * DAY);
+        stop(1, 5 * DAY);
+        move(1);
+        assertLasts(key, 32 - 29);
+    }
+
     private void assertLasts(String key, int days) {
         run((days - 1) * DAY);
         assertThat(isReplayed(key)).isTrue();
