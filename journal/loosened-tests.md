@@ -59,3 +59,13 @@ A reviewer that wrote none of them, a model, read each change to an existing tes
 | The fault test waits up to 90 s for its backlog before two timed faults, so they never meet one | The wait is gone, and the timing is that of 0.4.0. It [can fail](bugs/fault-test-counts-earlier-backlog.md) on a full machine |
 | No replay reached a restored ledger before its slots were in place, no dated fact reached a key in its first use, and a test of healing checked a balance for a state | All three are checked again |
 | `RestoreTest` demands `id_lost` where two expected failures demanded that the id lead to its replacement | It stays. This is a limit that was accepted, and no fix |
+
+## Three tests of forced quorums
+
+Testers, who were models, judged these looser than they had been. A developer that wrote none of the changes, a model, read them again.
+
+| Change | What was done |
+|---|---|
+| `ForcedMapTest.unlessNoOtherNodeIsLeft` starts node 3, where the growth used to end without it | The old demand was wrong. To the survivor that story looks like `nodesThatWereBeingAddedMayBeLeft`, where such a node holds the new shard's payments. The test now also demands the wait, and that `status` explains it |
+| Three expected failures of `MendingAtVersion4Test` passed once their orders finalized | An order of this release does finalize there, so those tests stay. One that 0.4.0 obeyed does not, so the three old stories are back as expected failures, and in the README |
+| `Resending` excused an acknowledged request if another body under its key was answered with its id | The old check was wrong, since a deposed leader's transaction can have the same id. But the excuse trusted the answers. It now needs the feed to hold the other transaction and not the first. What must survive, and every replay, is compared with the feed's whole transaction and not only its id |

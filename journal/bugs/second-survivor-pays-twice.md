@@ -20,3 +20,12 @@ lost its fence, had lost the claim, or ran 0.4.0 and showed no fences.
 **What is left.** If the payer moved before the request was sent again, the second payment is on another shard, and survives (`RivalSurvivorTest.whatWasMadeAgainOnAnotherShardPaysOnce`, expected to fail). No mending can help: both were
 committed and acknowledged, and others may rest on either. Cutting the survivor's log at the first would lose all that it acknowledged afterwards. Declining the order would leave only a backup, which loses every shard's later payments, to spare
 payments that can be reversed. So the mending lists each pair as a `contradiction` (`itIsListedAtLeast`). The tester showed it on real processes, with 35 of 60 keys. By the code an opening balance can be paid twice in the same way, and that is not listed.
+
+**Declining such a rival was tried.** A trial in the scripted story compared the copy's results with those of the other shards before the order. It found the key that had paid twice, and nothing before the retry, so the evidence can be had. What follows from declining is the trouble:
+
+- The first survivor is lost by then, so the copy is the shard's last. The evidence stays until the keys expire, and each new order would be declined too.
+- Meanwhile no snapshot can be taken, and so no backup. In the trial a second shard that was then forced did not mend either, since a mending needs every shard.
+- Only an earlier backup is left. That loses acknowledged payments of sound shards, to spare a pair that is listed and can be reversed. With no backup the shard is lost whole.
+
+Dropping just the entries that came back does not work either. They were committed, so the copy has applied them, and a store cannot go back. Its later entries were acknowledged too, and may rest on them. An option that overrides the refusal would
+be given every time, and leave the bug. So the trial was taken out.

@@ -46,6 +46,8 @@ abstract class ForcedLedger {
     World.Node node = world.new Node();
     Gateway gateway = node.gateway;
     int surviving;
+    /** An order that 0.4.0 obeyed finalized nothing. */
+    boolean ordersFinalize = true;
 
     void holdBackAStepOfLaterClocks(RuleVersion version) {
         open(version);
@@ -112,10 +114,15 @@ abstract class ForcedLedger {
 
     /** The order takes its survivor to the latest rules. The other shards hear of that only after a while. */
     void mendAndFinalize() {
+        if (!ordersFinalize) {
+            mend();
+            return;
+        }
         world.shards.stream().filter(SimulatedShard::wasForced).forEach(shard -> shard.version = RuleVersion.LATEST);
         mend();
         boolean allHaveHeard = world.shards.stream().allMatch(shard -> shard.version == RuleVersion.LATEST);
         assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isEqualTo(allHaveHeard);
+        if (!allHaveHeard) assertUnavailable(gateway.findByKey(key));
         world.follow(RuleVersion.LATEST);
         if (!allHaveHeard) mend();
     }

@@ -3,6 +3,7 @@ package org.payledger.ledger.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.model.TransactionId;
 import org.payledger.ledger.shard.RuleVersion;
@@ -42,5 +43,26 @@ final class MendingAtVersion4Test extends ForcedLedger {
         mendAndFinalize();
         world.await(gateway.createAccount(bob));
         assertThat(balance(bob.id())).isEqualTo(50);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 fences by time alone", withExceptions = AssertionError.class)
+    void nothingPaysTwiceIfTheReleaseBeforeObeyedTheOrder() {
+        ordersFinalize = false;
+        aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4();
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 does not fence a move's pages", withExceptions = AssertionError.class)
+    void norIsAHomeReplaced() {
+        ordersFinalize = false;
+        aHeldBackPageOfALostMoveReplacesNoHomeAtVersion4();
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 has no command that opens an account again", withExceptions = AssertionError.class)
+    void norAnOpeningBalanceLost() {
+        ordersFinalize = false;
+        anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain();
     }
 }

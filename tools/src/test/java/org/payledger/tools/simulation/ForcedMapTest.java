@@ -302,7 +302,11 @@ final class ForcedMapTest {
             assertThat(script.node(2).report().problems()).anyMatch(problem -> problem.contains("on empty disks"));
 
             IntStream.of(0, 1).forEach(cluster::erase);
-            script.start(0, 1, 3);
+            script.start(0, 1);
+            script.runFor(30);
+            assertThat(script.node(2).report().problems()).as("while node 3, which may hold the new shard, is down")
+                    .anyMatch(problem -> problem.contains("start every node"));
+            script.start(3);
             cluster.demand("the growth", () -> cluster.map().slots().shards() == 2);
             assertThat(script.callers.await(new ReadAccount(CUSTOMERS.getFirst(), null)).status()).isEqualTo(200);
         }

@@ -1,7 +1,6 @@
 package org.payledger.tools.simulation;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,16 +38,18 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
         // Long enough for a short hold that was made again to expire, and for debt to be repaid.
         cluster.scheduler.runFor(Duration.ofSeconds(5));
         List<List<Views.Transaction>> feed = traffic.readEverything().feed();
-        Set<String> present = feed.stream().flatMap(List::stream).map(Views.Transaction::id)
-                .collect(Collectors.toSet());
+        Map<String, String> present = feed.stream().flatMap(List::stream)
+                .collect(Collectors.toMap(Views.Transaction::id, Views.Transaction::toString));
         for (Exchange first : keyed) {
             if (!first.reply().succeeded()) continue;
-            boolean survives = present.contains(idOf(first.reply())) && !isTakenByARival(first, answers);
+            String stored = present.get(idOf(first.reply()));
+            // A deposed leader may have logged the same request a moment earlier, with the same id.
+            boolean survives = wholeOf(first.reply()).equals(stored);
             if (!survives) cluster.diary.reached.add(Rare.WRITES_LOST);
             Aftermath.require(survives || !mustSurvive.test(first), first + " survives");
+            if (stored == null || isTakenByARival(first, stored, answers)) continue;
             Reply again = answers.get(first.operation());
-            Aftermath.require(
-                    !survives || (again != null && again.succeeded() && idOf(again).equals(idOf(first.reply()))),
+            Aftermath.require(again != null && again.succeeded() && wholeOf(again).equals(stored),
                     first + " is replayed, not answered by " + again);
         }
         Set<String> results = new HashSet<>();
@@ -60,15 +61,19 @@ record Resending(Cluster cluster, Traffic traffic, List<Exchange> earlier) {
 
     /**
      * An id tells its key, its position and its second. A deposed leader may have logged another body under that key, with all
-     * three the same.
+     * three the same. Only the feed can show that.
      */
-    private static boolean isTakenByARival(Exchange first, Map<Operation, Reply> answers) {
+    private static boolean isTakenByARival(Exchange first, String stored, Map<Operation, Reply> answers) {
         Reply again = answers.get(first.operation());
         String key = ((Operation.Keyed) first.operation()).key();
-        return again != null && again.status() == 422 && again.code().equals("idempotency_key_reused")
+        return !wholeOf(first.reply()).equals(stored) && again != null && again.status() == 422
+                && again.code().equals("idempotency_key_reused")
                 && answers.entrySet().stream().anyMatch(rival -> ((Operation.Keyed) rival.getKey()).key().equals(key)
-                        && rival.getValue().succeeded() && idOf(rival.getValue()).equals(idOf(first.reply()))
-                        && !Arrays.equals(rival.getValue().body(), first.reply().body()));
+                        && rival.getValue().succeeded() && wholeOf(rival.getValue()).equals(stored));
+    }
+
+    private static String wholeOf(Reply success) {
+        return success.as(GatewayViews.Created.class).whole();
     }
 
     static String idOf(Reply success) {
