@@ -36,6 +36,31 @@ final class MendingAtVersion4Test extends ForcedLedger {
     /** The order finalizes, as {@code ForcedAtVersion4Test.butOneWhoseSurvivorMissedAMoveDoes} shows. This is the mending that follows. */
     @Test
     void anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain() {
+        openAMovedAccountAgain();
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 fences by time alone", withExceptions = AssertionError.class)
+    void nothingPaysTwiceIfTheReleaseBeforeObeyedTheOrder() {
+        ordersFinalize = false;
+        holdBackAStepOfLaterClocks(RuleVersion.V0_4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 does not fence a move's pages", withExceptions = AssertionError.class)
+    void norIsAHomeReplaced() {
+        ordersFinalize = false;
+        holdBackAPageOfAMove(RuleVersion.V0_4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 has no command that opens an account again", withExceptions = AssertionError.class)
+    void norAnOpeningBalanceLost() {
+        ordersFinalize = false;
+        openAMovedAccountAgain();
+    }
+
+    private void openAMovedAccountAgain() {
         open(RuleVersion.V0_4);
         world.await(gateway.createAccount(bob));
         move(SlotMap.slotOf(bob.id()), THIRD);
@@ -43,26 +68,5 @@ final class MendingAtVersion4Test extends ForcedLedger {
         mendAndFinalize();
         world.await(gateway.createAccount(bob));
         assertThat(balance(bob.id())).isEqualTo(50);
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 fences by time alone", withExceptions = AssertionError.class)
-    void nothingPaysTwiceIfTheReleaseBeforeObeyedTheOrder() {
-        ordersFinalize = false;
-        aHeldBackStepPaysNothingThoughTheLostClocksWereAheadAtVersion4();
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 does not fence a move's pages", withExceptions = AssertionError.class)
-    void norIsAHomeReplaced() {
-        ordersFinalize = false;
-        aHeldBackPageOfALostMoveReplacesNoHomeAtVersion4();
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 has no command that opens an account again", withExceptions = AssertionError.class)
-    void norAnOpeningBalanceLost() {
-        ordersFinalize = false;
-        anAccountThatMovedBeforeItsOpeningWasLostCanBeOpenedAgain();
     }
 }
