@@ -7,7 +7,7 @@ With the usual settings it takes a shard that is down for over two days while an
 
 **Cause.** A new shard took the gaps of only the first shard that gave it slots. It counted the others' downtime as time that had been seen. So it did a stop of any source between the copying of its claims and the handover.
 
-**Fix.** A target takes the gaps of every source, with its first claims and again at the handover (`InheritedGaps`). For each time it keeps the most that any of them has not seen since. A union of the gaps would have added
+**Fix.** A target takes the gaps of every source, with its first claims and again with the last page of the move (`InheritedGaps`). A first version packed them when the slots paused, and the tester of this fix, a model, saw that a stop after that was missed. For each time it keeps the most that any of them has not seen since. A union of the gaps would have added
 up separate stops, and would have grown each time that joined gaps met their originals again.
 
 This can take the target's horizon back, which is safe only while no row can have left its store. So it is done only until the horizon passes the shard's first time, which is a key's life after it was made.

@@ -274,7 +274,10 @@ final class Moves {
     Reply packed(Move move, byte[] cursor) {
         if (territory.owns(move.from())) return Reply.LATER;
         Rows.Page<Parcel> page = packedPage(cursor);
-        return new Reply.Parcels(page.map(Rows.Row::value), page.next());
+        List<Parcel> parcels = new ArrayList<>(page.map(Rows.Row::value));
+        // The shard may have been down since its claims were copied, and this is the last that the target hears of it.
+        if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.add(gaps());
+        return new Reply.Parcels(parcels, page.next());
     }
 
     Reply unpack(Move move, List<Parcel> parcels) {
@@ -322,10 +325,7 @@ final class Moves {
     private void handOver(Move move) {
         territory.reassign(move);
         log.note(move, Stage.SENT);
-        // The shard may have been down since its claims were copied.
-        if (header.follows(RuleVersion.V0_5)) keep('g', RowKeys.FIRST, gaps());
-        else
-            early.pack(move, this::keepNotices);
+        if (!header.follows(RuleVersion.V0_5)) early.pack(move, this::keepNotices);
     }
 
     private Parcel gaps() {

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -14,6 +15,7 @@ import org.payledger.ledger.model.Metadata;
 import org.payledger.ledger.model.Order;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.protocol.Command;
+import org.payledger.ledger.protocol.Reply;
 import org.payledger.ledger.shard.Header;
 import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.simulation.World;
@@ -45,14 +47,19 @@ final class MovedKeysTest {
         aKeyKeepsItsShardsDowntime(1, 0);
     }
 
-    @Test
-    void alsoAStopThatComesAfterItsClaimWasCopied() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoAStopThatComesAfterItsClaimWasCopied(boolean whileItsSlotIsPaused) {
         String key = paidOn(1);
         move(0);
         var port = new HoldingPort(world.newPort());
         var held = port.hold(1, Command.Pack.class::isInstance);
         var moved = new Gateway(port, LedgerRules.defaults(1), world::map).moveSlots(HALF, SlotMap.SLOTS, 2);
         Runnable release = world.await(held);
+        if (whileItsSlotIsPaused) {
+            var moving = (Reply.Moving) world.send(1, new Command.BeginMove(HALF, SlotMap.SLOTS, 2));
+            world.send(1, new Command.Pack(moving.move(), new byte[0]));
+        }
         stop(1, 5 * DAY);
         release.run();
         world.await(moved);
