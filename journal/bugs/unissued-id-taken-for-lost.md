@@ -12,6 +12,6 @@ So did any request that reused a key with another malformed id.
 **What stays.** 0.4.0 [does not decode](batch-path-not-decoded.md) a batch's paths. So it answers `idempotency_key_reused` to an item with an escape that 0.5.0 has applied, and 0.5.0 answers 400 to a malformed escape for which 0.4.0 recorded 404.
 No money moves twice, and no real id needs an escape. Not decoding until `finalize` would bring the earlier bug back for that time, so the manual says to use no escapes.
 
-**Test.** `ForeignIdsTest.anIdThatWasNeverIssuedIsNotTakenForALostOneAtVersion4`.
+**Test.** `ForeignIdsTest.anIdThatWasNeverIssuedIsNotTakenForALostOneAtVersion4`. For what stays, `alsoIfItsEscapeIsMalformed` is expected to fail.
 
 **Cost.** None.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.server.http.Wire.Answer;
 import tools.jackson.databind.JsonNode;
 
@@ -87,5 +88,13 @@ class ForeignIdsTest {
         assertThat(voidAlone("k", "a%2520b").status()).isEqualTo(404);
         ledger.announce(5);
         assertThat(voidInABatch("k", "a%20b").path("replayed").asBoolean()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the path is refused before its key is looked at", withExceptions = AssertionError.class)
+    void alsoIfItsEscapeIsMalformed() {
+        ledger.announce(4);
+        voidAlone("k", "%25zz");
+        assertThat(voidInABatch("k", "%zz").path("status").asInt()).isEqualTo(404);
     }
 }

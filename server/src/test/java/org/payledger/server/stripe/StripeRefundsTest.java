@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A charge stands, and its refunds fail, come back or look like the release of what was not captured. */
 class StripeRefundsTest extends StripeScript {
@@ -199,6 +200,35 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 7000", "unfollowed");
         closeFirstException();
         rig.send(full);
+        expect("succeeded 7000");
+    }
+
+    /** Stripe dates its events in whole seconds, and by a clock that may be behind this node's. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aFetchedSuccessHidesNoReturnThatFollowsIt(int secondsBehind) {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        rig.account.second = Instant.now().getEpochSecond() - secondsBehind;
+        rig.thin("refund.updated", refund.getId(), Instant.ofEpochSecond(rig.account.second));
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        rig.push();
+        expect("succeeded 7000", "unfollowed");
+    }
+
+    @Test
+    void butItEndsOneThatWasKnownBefore() {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        rig.account.second = Instant.now().getEpochSecond() - 100;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        List<Event> returned = rig.account.take();
+        rig.send(returned);
+        refund.setStatus("succeeded");
+        rig.thin("refund.created", refund.getId());
+        rig.send(returned);
         expect("succeeded 7000");
     }
 
