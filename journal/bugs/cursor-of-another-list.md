@@ -10,4 +10,4 @@
 
 **Tests.** `ListingsTest.aCursorIsRefusedByAnotherListOfItsAccountAndByAnotherRange`, and the three after it. A real node of 0.4.0 took the new cursors, and the new release took its cursors.
 
-**Cost.** A cursor is up to about 30 characters longer. A caller who changes `to` from page to page now gets 400. The cursors of 0.4.0 say nothing of their query, and are taken as before.
+**Cost.** A cursor is up to about 30 characters longer. A caller who changes `to` from page to page now gets 400, unless [the list is the same](cursor-refuses-own-as-of.md). The cursors of 0.4.0 say nothing of their query, and are taken as before.

@@ -45,10 +45,15 @@ final class Statements {
 
     /** Which of an account's lists was asked for. */
     private record Asked(boolean paymentsOnly, @Nullable Long from, @Nullable Long to) {
-        /** A later page may leave the range out, since its cursor has it. */
-        boolean goesOnWith(Asked first) {
-            return paymentsOnly == first.paymentsOnly && (from == null || from.equals(first.from))
-                    && (to == null || to.equals(first.to));
+        long after(long asOf) {
+            return from == null ? 0 : Math.clamp(from, 0, asOf);
+        }
+
+        /** A later page may leave the range out, since its cursor has it, or name any that comes to the same. */
+        boolean goesOnWith(Asked first, long asOf) {
+            boolean endedAtThePresent = first.to == null || first.to > asOf;
+            return paymentsOnly == first.paymentsOnly && (from == null || after(asOf) == first.after(asOf))
+                    && (to == null || to.equals(first.to) || to == asOf || (endedAtThePresent && to > asOf));
         }
     }
 
@@ -76,7 +81,7 @@ final class Statements {
         if (cursor != null) {
             Cursor resumed = Cursors.parse(Cursor.class, cursor);
             Cursors.check(resumed.account.equals(id) && resumed.asOf > 0 && resumed.time >= 0 && resumed.position >= 0);
-            Cursors.check(resumed.asked == null || asked.goesOnWith(resumed.asked));
+            Cursors.check(resumed.asked == null || asked.goesOnWith(resumed.asked, resumed.asOf));
             return snapshots.past(resumed.asOf).thenCompose(_ -> page(resumed, request))
                     .thenCompose(page -> checkNothingIsLost(resumed).thenApply(_ -> page));
         }
@@ -94,7 +99,7 @@ final class Statements {
     }
 
     private CompletableFuture<Cursor> start(String id, Asked asked, long asOf) {
-        long after = asked.from == null ? 0 : Math.clamp(asked.from, 0, asOf);
+        long after = asked.after(asOf);
         return snapshots.past(asOf).thenCompose(_ -> trace(id, after, asOf))
                 .thenCompose(trace -> balance(id, after).thenCombine(balance(id, asOf),
                         (opening, closing) -> new Cursor(id, asOf, opening, closing, after, Integer.MAX_VALUE, 0,

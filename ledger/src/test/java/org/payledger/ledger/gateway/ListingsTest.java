@@ -88,6 +88,24 @@ final class ListingsTest extends LedgerScript {
                 .hasSize(1);
     }
 
+    @Test
+    void aLaterPageMayNameItsRangeInOtherWords() {
+        applied(payment(ann, shop, 10, 1));
+        applied(payment(ann, shop, 10, 1));
+        for (Long to : new Long[]{null, Long.MAX_VALUE}) {
+            Statement first = world.await(gateway.statement(shop, null, to, null, 1)).orElseThrow();
+            String cursor = first.page().nextCursor();
+            Statement rest = world.await(gateway.statement(shop, null, to, cursor, 10)).orElseThrow();
+            assertThat(world.await(gateway.statement(shop, null, first.asOf(), cursor, 10))).contains(rest);
+            assertThat(world.await(gateway.statement(shop, 0L, first.asOf() + 1, cursor, 10))).contains(rest);
+            assertRefused(gateway.statement(shop, null, first.asOf() - 1, cursor, 10));
+            assertRefused(gateway.statement(shop, 1L, to, cursor, 10));
+        }
+        long end = applied(payment(ann, shop, 10, 1)).time();
+        assertRefused(gateway.statement(shop, null, end + 1,
+                world.await(gateway.statement(shop, null, end, null, 1)).orElseThrow().page().nextCursor(), 10));
+    }
+
     private void assertRefused(CompletableFuture<?> page) {
         assertThatThrownBy(() -> world.await(page)).isInstanceOf(Invalid.class);
     }
