@@ -6,7 +6,7 @@
 
 **Cause.** Stripe books a bank debit when it submits it, which need not be when the charge is first reported as pending, and may book another slow charge only once it succeeds. `payment.processing` does not say whether its charge is booked.
 
-**Fix.** The second period now excuses the row, if the row's own `created_utc` lies in that period and its amount is what was under way at the start.
+**Fix.** The second period now excuses the row, if the row's own `created_utc` lies in that period and it is [the row of the charge](reconcile-excuse-covers-another-charge.md) that was under way at the start.
 
 **Test.** `JudgeTest.aSlowChargeMayBeBookedInALaterPeriodIfItsRowIsDatedThere`.
 

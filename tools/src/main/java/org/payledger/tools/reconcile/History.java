@@ -32,12 +32,16 @@ final class History {
 
     /** What is known of one of the processor's attempts to collect. */
     private static final class Charge {
-        final Story story = new Story(Part.CHARGE, "");
+        final Story story = Story.ofAttempt();
         long claimed;
         long captured;
         boolean collected;
         boolean failed;
+        long ended = Long.MAX_VALUE;
     }
+
+    /** @param ended when the ledger first heard that it was collected or had failed */
+    record Attempt(Story story, long ended) {}
 
     final Made made;
 
@@ -48,7 +52,6 @@ final class History {
     private final Map<String, Charge> charges = new HashMap<>();
     private final Story charge = story(Part.CHARGE, "");
     private final Story chargeAsBooked = new Story(Part.CHARGE, "");
-    private final Story debits = new Story(Part.CHARGE, "");
     /** The charges that the report has rows for. */
     private final Set<String> booked;
     /** Those of them that the ledger has never heard of, if it knows the id of each that it has. */
@@ -84,16 +87,11 @@ final class History {
     }
 
     /** The charge's story apart for each attempt, or none unless each row and fact names its own. */
-    List<Story> attempts() {
+    List<Attempt> attempts() {
         return areNamed() && charge.rows.stream().allMatch(row -> charges.containsKey(row.source()))
-                ? charges.entrySet().stream().sorted(Map.Entry.comparingByKey()).map(one -> one.getValue().story)
-                        .toList()
+                ? charges.entrySet().stream().sorted(Map.Entry.comparingByKey()).map(Map.Entry::getValue)
+                        .map(one -> new Attempt(one.story, one.ended)).toList()
                 : List.of();
-    }
-
-    /** The story of how much was under way, and neither collected nor failed. */
-    Story underWay() {
-        return debits;
     }
 
     Collection<Story> stories() {
@@ -164,9 +162,13 @@ final class History {
             }
         }
         if (fact.news() == News.REFUND_REQUESTED) return;
-        if (fact.news() == News.PAYMENT_FAILED && booked.contains(fact.charge()) && !charges.containsKey(fact.charge()))
-            chargeAsBooked.moveTo(chargeAsBooked.net() + orWhole(fact.claimed()), fact.time());
+        boolean first = !charges.containsKey(fact.charge());
         Charge attempt = charges.computeIfAbsent(fact.charge(), _ -> new Charge());
+        if (first && fact.news() == News.PAYMENT_FAILED && booked.contains(fact.charge())) {
+            chargeAsBooked.moveTo(chargeAsBooked.net() + orWhole(fact.claimed()), fact.time());
+            attempt.story.moveTo(orWhole(fact.claimed()), fact.time());
+        }
+        if (fact.news() != News.PAYMENT_PROCESSING) attempt.ended = Math.min(attempt.ended, fact.time());
         attempt.claimed = Math.max(attempt.claimed, fact.claimed());
         attempt.captured = Math.max(attempt.captured, fact.captured());
         attempt.failed |= fact.news() == News.PAYMENT_FAILED;
@@ -175,7 +177,6 @@ final class History {
         charge.known = true;
         charge.moveTo(held(true), fact.time());
         chargeAsBooked.moveTo(charge.net(), fact.time());
-        debits.moveTo(charge.net() - held(false), fact.time());
     }
 
     /** What the charges have brought in. A processor books a bank debit as soon as it is under way. */

@@ -15,6 +15,7 @@ import org.payledger.tools.reconcile.Clue.Place;
 import org.payledger.tools.reconcile.Clue.Row;
 import org.payledger.tools.reconcile.Difference.Amount;
 import org.payledger.tools.reconcile.Difference.Finding;
+import org.payledger.tools.reconcile.History.Attempt;
 import org.payledger.tools.reconcile.Story.Step;
 
 /**
@@ -103,7 +104,8 @@ record Judge(long from, long to, long lateness) {
                 : story.known ? Finding.DIFFERS : Finding.MISSING_IN_LEDGER;
         String reason = fault;
         if (fault.isEmpty() && currency.equals(made.currency()) && (story.known || story.rows.isEmpty())) {
-            if (story.isBookedBy(start, end)) {
+            if (story.isBookedBy(start, end) && (story.part != Part.CHARGE
+                    || history.attempts().stream().allMatch(this::matches))) {
                 // The ledger's times cannot say in which period a refund was booked that was requested before this one.
                 int confirmedBefore = before(story, Step::last, from);
                 if (confirmedBefore >= start || before(story, Step::last, to) == confirmedBefore) return null;
@@ -113,9 +115,7 @@ record Judge(long from, long to, long lateness) {
                 if (expected == story.net()) return null;
                 reason = "a converted charge's rows give only its total, and it was captured in several periods";
             } else {
-                reason = excuse(history, story);
-                if (reason.isEmpty() && story.part == Part.CHARGE)
-                    reason = excuseCharge(history, story, net - expected);
+                reason = story.part == Part.CHARGE ? excuseCharge(history, story) : excuse(history, story);
             }
             if (!reason.isEmpty()) finding = Finding.EXCUSED;
             else if (net == expected) reason = "the ledger has no such reversal in the period, or a row is repeated";
@@ -147,25 +147,35 @@ record Judge(long from, long to, long lateness) {
                 : "";
     }
 
-    /** The further ways in which a charge's net could be right, or empty. */
-    private String excuseCharge(History history, Story charge, long surplus) {
-        String reason = excuse(history, history.chargeAsBooked());
-        if (!reason.isEmpty()) return reason;
-        if (isBookedLate(history, charge, surplus))
-            return "it was under way before --from and booked after; the report before lacks it";
-        // The news of one attempt may overtake that of another.
-        List<String> reasons = history.attempts().stream()
-                .filter(one -> !one.isBookedBy(before(one, Step::first, from), before(one, Step::first, to)))
-                .map(one -> excuse(history, one)).toList();
+    /** How a charge's net could be right, or empty. If its attempts can be told apart, each needs an excuse of its own. */
+    private String excuseCharge(History history, Story charge) {
+        List<Attempt> attempts = history.attempts();
+        if (attempts.isEmpty()) {
+            String reason = excuse(history, charge);
+            return reason.isEmpty() ? excuse(history, history.chargeAsBooked()) : reason;
+        }
+        List<String> reasons = new ArrayList<>();
+        for (Attempt attempt : attempts) {
+            if (matches(attempt)) continue;
+            String reason = excuse(history, attempt.story());
+            reasons.add(reason.isEmpty() && isBookedLate(attempt)
+                    ? "it was under way before --from and booked after; the report before lacks it"
+                    : reason);
+        }
         return reasons.isEmpty() || reasons.contains("") ? "" : reasons.getFirst();
     }
 
+    private boolean matches(Attempt attempt) {
+        Story own = attempt.story();
+        return own.isBookedBy(before(own, Step::first, from), before(own, Step::first, to));
+    }
+
     /** A processor may book a slow charge days after it began. Only the rows' own dates show that it did so only once. */
-    private boolean isBookedLate(History history, Story charge, long surplus) {
-        Story underWay = history.underWay();
-        return surplus > 0 && surplus == underWay.netAfter(before(underWay, Step::first, from))
-                && !charge.rows.isEmpty()
-                && charge.rows.stream()
+    private boolean isBookedLate(Attempt attempt) {
+        Story own = attempt.story();
+        return attempt.ended() >= from && own.isBookedBy(0, before(own, Step::first, to))
+                && own.rows.stream().filter(row -> row.category() == Category.CHARGE).count() == 1
+                && own.rows.stream()
                         .allMatch(row -> row.booked() != 0 && row.booked() + SECOND > from && row.booked() < to);
     }
 

@@ -3,6 +3,7 @@ package org.payledger.tools.reconcile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
 import org.payledger.tools.reconcile.Clue.News;
 import org.payledger.tools.reconcile.Clue.Part;
@@ -36,10 +37,18 @@ final class Story {
     private boolean undone;
     /** Whether it is a dispute whose amount is a running total, of withdrawals that may each be less. */
     private boolean inPieces;
+    /** Whether it is one attempt to collect, which fails only once, and then has nothing left. */
+    private boolean attempt;
 
     Story(Part part, String subject) {
         this.part = part;
         this.subject = subject;
+    }
+
+    static Story ofAttempt() {
+        var story = new Story(Part.CHARGE, "");
+        story.attempt = true;
+        return story;
     }
 
     /** The net after so many steps. */
@@ -58,6 +67,8 @@ final class Story {
 
     /** Whether the rows are what the steps from one up to another would have booked. Rows that cancel need steps that do. */
     boolean isBookedBy(int start, int end) {
+        long failures = attempt ? rows.stream().filter(row -> row.category() == Category.CHARGE_FAILURE).count() : 0;
+        if (failures > (netAfter(end) == 0 ? 1 : 0)) return false;
         long net = rows.stream().mapToLong(Row::amount).sum();
         long returned = rows.stream().mapToLong(row -> Math.max(0, row.amount())).sum();
         return netAfter(end) - netAfter(start) == net

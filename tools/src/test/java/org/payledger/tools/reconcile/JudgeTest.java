@@ -122,6 +122,48 @@ class JudgeTest {
         assertThat(judge(NEW, begun(120), charged(120, 300))).doesNotContain("missing");
     }
 
+    @Test
+    void aDebitThatWasUnderWayExcusesOnlyItsOwnRow() {
+        List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 140),
+                of("card", News.PAYMENT_SUCCEEDED, 1000, -1000, 150));
+        Clue bounce = dated("ch", -1000);
+        Clue card = dated("card", 1000);
+        assertThat(judge(heard, bounce, card)).isEmpty();
+        assertThat(judge(heard, card)).isEqualTo("charge differs");
+        assertThat(judge(heard, bounce, card, card)).isEqualTo("charge differs");
+        assertThat(judge(heard, dated("ch", 1000), bounce, card)).isEqualTo("charge excused");
+        assertThat(judge(heard, dated("", 1000))).isEqualTo("charge differs");
+        assertThat(judge(heard.subList(0, 3))).isEqualTo("charge missing in report");
+    }
+
+    @Test
+    void aChargeAtAnEdgeExcusesNoOthersRow() {
+        List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 140),
+                of("card", News.PAYMENT_SUCCEEDED, 1000, -1000, 205));
+        assertThat(judge(heard, dated("ch", -1000))).isEmpty();
+        assertThat(judge(heard, dated("ch", -1000), dated("card", 1000))).isEqualTo("charge excused");
+        assertThat(judge(heard)).isEqualTo("charge missing in report");
+    }
+
+    @Test
+    void norDoesItCancelARowThatIsMissingOrRepeated() {
+        Clue bounced = of("ch", News.PAYMENT_FAILED, 0, 1000, 205);
+        Clue taken = dated("ch", 1000);
+        Clue bounce = dated("ch", -1000);
+        assertThat(judge(NEW, begun(120), bounced, taken, bounce)).isEqualTo("charge excused");
+        assertThat(judge(NEW, begun(120), bounced, taken, taken, bounce)).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), bounced, taken, bounce, bounce)).isEqualTo("charge differs");
+        List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 103),
+                of("card", News.PAYMENT_SUCCEEDED, 1000, -1000, 150));
+        assertThat(judge(heard, dated("card", 1000))).isEqualTo("charge excused");
+        assertThat(judge(heard)).isEqualTo("charge missing in report");
+    }
+
+    private static Clue dated(String charge, long amount) {
+        return new Row("p", amount > 0 ? Category.CHARGE : Category.CHARGE_FAILURE, "", "", amount, "USD", charge, "",
+                145, new Place(0, 2));
+    }
+
     private static Clue begun(long time) {
         return new Learned("p", "", true, News.PAYMENT_PROCESSING, "", "", 0, 0, "ch", 1000, 0, time, List.of(), time);
     }
