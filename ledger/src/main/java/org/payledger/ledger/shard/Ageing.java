@@ -28,7 +28,7 @@ public final class Ageing {
     /**
      * @param last the latest entry's reading
      * @param loose unseen time that is too little for a gap yet; it counts as one that ends now
-     * @param gaps in order, and all later than the horizon
+     * @param gaps in order, and all less than a key's life ago
      */
     public record Stored(@Nullable Stopwatch last, long loose, List<Gap> gaps) {
         static final Stored NONE = new Stored(null, 0, List.of());
@@ -40,8 +40,10 @@ public final class Ageing {
     private @Nullable Stopwatch last;
     private long loose;
     private long gapMicros;
+    private long floor;
 
-    Ageing(LedgerRules rules, Stored stored) {
+    Ageing(LedgerRules rules, Stored stored, long floor) {
+        this.floor = floor;
         lifeMicros = rules.keyLifeMicros();
         toleranceMicros = rules.windowMicros() / TOLERANCES_PER_WINDOW;
         last = stored.last;
@@ -89,6 +91,20 @@ public final class Ageing {
 
     /** Whatever is earlier than this has outlived a key. It goes back only by {@link #allowFor}. */
     long horizon(long now) {
+        return floor == 0 ? lifeAgo(now) : Math.max(floor, lifeAgo(now));
+    }
+
+    /** Keeps the horizon from going back. It then stands still for as long as {@link #allowFor} would have taken it back. */
+    void holdHorizon(long now) {
+        floor = horizon(now);
+    }
+
+    /** The earliest that the horizon can be, or 0 if it has never been held. */
+    long floor() {
+        return floor;
+    }
+
+    private long lifeAgo(long now) {
         return now - loose - gapMicros - lifeMicros;
     }
 
@@ -123,7 +139,7 @@ public final class Ageing {
         return gaps.isEmpty() || gaps.getFirst().from() > BEFORE_ANY_LEDGER ? 0 : gaps.getFirst().to();
     }
 
-    /** Makes nothing older here than on the shard whose {@link #bequest} this is. The horizon may go back. */
+    /** Makes nothing older here than on the shard whose {@link #bequest} this is. The horizon may go back, unless it is held. */
     void allowFor(List<Gap> bequest, long now) {
         List<Gap> theirs = bequest.stream().filter(gap -> gap.to() <= now).toList();
         List<Gap> own = List.copyOf(gaps);
@@ -184,7 +200,7 @@ public final class Ageing {
     }
 
     private void dropPassedGaps(long now) {
-        while (!gaps.isEmpty() && horizon(now) > gaps.getFirst().from()) {
+        while (!gaps.isEmpty() && lifeAgo(now) > gaps.getFirst().from()) {
             gapMicros -= gaps.removeFirst().length();
         }
     }

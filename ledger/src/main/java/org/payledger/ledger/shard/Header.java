@@ -29,11 +29,12 @@ public final class Header {
     /**
      * The header as it is stored, after one byte that gives the version of all of the shard's rows. From version 2,
      * {@link Ageing.Stored} follows it, and then the hash of all writes under {@link RuleVersion#V0_4} or later, if any.
+     * The last is {@link Ageing#floor}, if there is one.
      */
     public record Stored(long clock, byte[] chain, long sealPosition, long sealTime, long overduePosition,
             long parkedKeys, List<Long> openAnomalies, List<Total> totals) {}
 
-    private record Tail(Ageing.Stored ageing, long written) {}
+    private record Tail(Ageing.Stored ageing, long written, long floor) {}
 
     long clock;
     byte[] chain;
@@ -57,7 +58,7 @@ public final class Header {
         Stored stored = read(store);
         ruleVersion = rulesOf(store.get(Table.REGISTERS, RowKeys.HEADER));
         Tail tail = readTail(store);
-        ageing = new Ageing(rules, tail.ageing);
+        ageing = new Ageing(rules, tail.ageing, tail.floor);
         written = tail.written;
         clock = stored.clock;
         chain = stored.chain;
@@ -89,7 +90,8 @@ public final class Header {
 
     /** A claim earlier than this time is forgotten, and may have left the store with its result. */
     public static long keyHorizon(StoreReader store, LedgerRules rules) {
-        return new Ageing(rules, readTail(store).ageing).horizon(read(store).clock());
+        Tail tail = readTail(store);
+        return new Ageing(rules, tail.ageing, tail.floor).horizon(read(store).clock());
     }
 
     /**
@@ -109,9 +111,9 @@ public final class Header {
     private static Tail readTail(StoreReader store) {
         byte[] bytes = store.get(Table.REGISTERS, RowKeys.HEADER);
         Decoder in = bytes == null ? null : new Decoder(bytes);
-        if (in == null || in.readByte() == 1) return new Tail(Ageing.Stored.NONE, 0);
+        if (in == null || in.readByte() == 1) return new Tail(Ageing.Stored.NONE, 0, 0);
         CODEC.read(in);
-        return new Tail(AGEING.read(in), in.hasMore() ? in.readFixed() : 0);
+        return new Tail(AGEING.read(in), in.hasMore() ? in.readFixed() : 0, in.hasMore() ? in.readFixed() : 0);
     }
 
     /** See {@link Shard#digest}. */
@@ -168,7 +170,8 @@ public final class Header {
         long fresh = store.takeWritten();
         // Replicas take up this release at different entries, but these rules at the same one.
         if (follows(RuleVersion.V0_4)) written += fresh;
-        if (written != 0) out.writeFixed(written);
+        if (written != 0 || ageing.floor() != 0) out.writeFixed(written);
+        if (ageing.floor() != 0) out.writeFixed(ageing.floor());
         store.putHeader(out);
     }
 }

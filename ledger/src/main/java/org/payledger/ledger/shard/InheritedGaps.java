@@ -28,6 +28,7 @@ final class InheritedGaps {
             ageing.inherit(bequest, header.clock);
         }
         // Until the horizon passes its first time no row has left the store, so all replicas get the same ones back.
-        if (ageing.horizon(header.clock) < born) ageing.allowFor(bequest, header.clock);
+        if (ageing.horizon(header.clock) >= born) ageing.holdHorizon(header.clock);
+        ageing.allowFor(bequest, header.clock);
     }
 }

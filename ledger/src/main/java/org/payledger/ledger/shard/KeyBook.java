@@ -131,7 +131,7 @@ final class KeyBook {
         Claim known = stored(RowKeys.key(key));
         boolean mayHaveExpired = header.ageing.leastSince(claim.time(), header.clock) > rules.keyLifeMicros()
                 - rules.windowMicros();
-        if (known == null || known.equals(claim) || mayHaveExpired) return true;
+        if (known == null || known.equals(claim) || mayHaveExpired || forgotten(claim.time())) return true;
         if (!header.follows(RuleVersion.V0_5)) return known.time() == claim.time() || result(key, known.time()) != null;
         replace(key, claim);
         return true;

@@ -91,8 +91,23 @@ final class MovedKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its horizon cannot go back", withExceptions = AssertionError.class)
     void alsoOnAnOldTarget() {
+        move(0);
+        run(40 * DAY);
+        String key = paidOn(1);
+        run(20 * DAY);
+        stop(1, 5 * DAY);
+        long horizon = Header.keyHorizon(world.store(2), LedgerRules.defaults(1));
+        move(1);
+        stop(2, 0);
+        run(4 * DAY);
+        assertThat(Header.keyHorizon(world.store(2), LedgerRules.defaults(1))).isBetween(horizon, horizon + DAY / 24);
+        assertLasts(key, 32 - 20 - 4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its horizon cannot go back", withExceptions = AssertionError.class)
+    void alsoIfTheOldTargetsHorizonHasPassedTheKey() {
         move(0);
         String key = paidOn(1);
         run(29 * DAY);
