@@ -56,10 +56,20 @@ final class Reclaimer {
 
     /** Lists that the mending cannot end at cluster version 4, and fails. */
     static CompletableFuture<Reply> awaitFinalizing(Calls calls, int shard) {
-        return calls.write(shard, new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard " + shard,
+        return calls.write(shard, waitOf(shard)).thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+    }
+
+    /** Withdraws what {@link #awaitFinalizing} may have listed, first here and then where it was referred to. */
+    static CompletableFuture<Reply> endAwaiting(Calls calls, int shard) {
+        Command withdraw = new Command.Withdraw(waitOf(shard), null);
+        return calls.write(shard, withdraw).thenCompose(
+                reply -> reply instanceof Reply.Moved(int home) ? calls.write(home, withdraw) : completedFuture(reply));
+    }
+
+    private static Command.Flag waitOf(int shard) {
+        return new Command.Flag(Anomaly.Kind.STRANDED_SLOTS, "the keys of shard " + shard,
                 "after a forced quorum, cluster version 4 cannot tie a key to its payment again;"
-                        + " replace the lost nodes and run `payledger cluster finalize`"))
-                .thenCompose(_ -> failedFuture(Unavailable.whileMending(shard)));
+                        + " replace the lost nodes and run `payledger cluster finalize`");
     }
 
     private CompletableFuture<Search> searchFor(Doubt open) {

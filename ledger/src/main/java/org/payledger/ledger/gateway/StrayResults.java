@@ -59,7 +59,10 @@ final class StrayResults {
     CompletableFuture<Boolean> adopt() {
         return calls.doubts(shard).thenAccept(state -> canAdopt = state.password() != null)
                 .thenCompose(_ -> lostTime.exists())
-                .thenCompose(applies -> applies ? ofSentSlots().thenCompose(_ -> ofAllSlots()) : completedFuture(true));
+                .thenCompose(applies -> applies ? ofSentSlots().thenCompose(_ -> ofAllSlots()) : completedFuture(true))
+                .thenCompose(_ -> canAdopt
+                        ? Reclaimer.endAwaiting(calls, shard).thenApply(_ -> true)
+                        : completedFuture(true));
     }
 
     void startAgain() {
