@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -32,6 +33,7 @@ final class GuessedTagTest extends ForcedLedger {
     private final String tagged = name("{" + basket + "}",
             text -> world.genesis
                     .shardOf(KeyHash.untaggedSlot(KeyHash.of(Hashes.sha256(), text).digest())) == SURVIVOR);
+    private final String taggedElsewhere = "{" + account("basket", THIRD) + "}order";
 
     @Test
     void aRefundThatARivalMadeAgainIsReplayed() {
@@ -88,6 +90,80 @@ final class GuessedTagTest extends ForcedLedger {
         assertThat(applied(tagged, order)).isEqualTo(made);
     }
 
+    @Test
+    void aKeyThatLostItsClaimWhileARivalServedPaysOnce() {
+        assertPaidOnceAfterAMove(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the walk takes a guessed claim for the key's tag", withExceptions = AssertionError.class)
+    void alsoIfAMoveBroughtAGuess() {
+        assertPaidOnceAfterAMove(true);
+    }
+
+    @Test
+    void aTagOnAnotherShardKeepsNoShardWaitingAtVersion4() {
+        assertMendedAtVersion4(RuleVersion.V0_3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "such a result does not keep its tag", withExceptions = AssertionError.class)
+    void norDoesOneOfTheFirstReleases() {
+        assertMendedAtVersion4(RuleVersion.V0_2);
+    }
+
+    @Test
+    void finalizingEndsThatWait() {
+        TransactionId made = forceAfterAForeignTag(RuleVersion.V0_2);
+        world.follow(RuleVersion.LATEST);
+        mend();
+        assertThat(applied(taggedElsewhere, deposit)).isEqualTo(made);
+    }
+
+    private void assertMendedAtVersion4(RuleVersion madeBy) {
+        TransactionId made = forceAfterAForeignTag(madeBy);
+        assertThat(world.await(Janitor.hasMended(gateway, LOSER))).isTrue();
+        assertThat(applied(taggedElsewhere, deposit)).isEqualTo(made);
+    }
+
+    private TransactionId forceAfterAForeignTag(RuleVersion madeBy) {
+        open(madeBy);
+        TransactionId made = applied(taggedElsewhere, deposit);
+        world.follow(RuleVersion.V0_4);
+        forceAllLater();
+        return made;
+    }
+
+    /** A mending of the payee's home guesses that a key from before 0.4.0 was tagged with the payee, whose slot then moves. */
+    private void assertPaidOnceAfterAMove(boolean bringsAGuess) {
+        open(RuleVersion.V0_3);
+        String payee = account("payee", THIRD);
+        world.await(gateway.createAccount(new AccountDefinition(cy, AccountKind.CUSTOMER, USD, FUNDS, 0)));
+        world.await(gateway.createAccount(new AccountDefinition(payee, AccountKind.MERCHANT, USD, 0, 0)));
+        surviving = loser.entries();
+        int unclaimed = world.shards.get(SURVIVOR).entries();
+        String plain = plainKey("transfer");
+        Order transfer = new Order.Transfer(cy, payee, 100, USD, Metadata.NONE);
+        applied(plain, transfer);
+        world.follow(RuleVersion.LATEST);
+        if (bringsAGuess) world.shards.get(THIRD).force();
+        mend();
+        move(SlotMap.slotOf(payee), LOSER);
+        Runnable forceTheRival = loser.keepRival();
+        loser.loseAllBut(surviving);
+        world.shards.get(SURVIVOR).loseAllBut(unclaimed);
+        mend();
+        forceTheRival.run();
+        mend();
+        mend();
+        applied(plain, transfer);
+        assertThat(balance(cy)).isEqualTo(FUNDS - 100);
+    }
+
+    private String plainKey(String prefix) {
+        return name(prefix, text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == SURVIVOR);
+    }
+
     /** No search for lost claims goes back as far as the key. */
     private void forceAllLater() {
         mend();
@@ -125,8 +201,7 @@ final class GuessedTagTest extends ForcedLedger {
         world.pass(SECOND);
         surviving = loser.entries();
         int unclaimed = world.shards.get(SURVIVOR).entries();
-        String plain = name("refund",
-                text -> world.genesis.shardOf(KeyHash.of(Hashes.sha256(), text).slot()) == SURVIVOR);
+        String plain = plainKey("refund");
         TransactionId made = applied(plain, refund);
         Runnable forceTheRival = loser.keepRival();
         loser.loseAllBut(surviving);

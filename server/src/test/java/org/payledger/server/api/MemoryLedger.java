@@ -205,6 +205,11 @@ public class MemoryLedger {
         clusterVersion = version;
     }
 
+    /** Sets the map that its gateways have heard of. */
+    public void announce(SlotMap map) {
+        known = map;
+    }
+
     int forcedQuorums(int shard) {
         return forcedQuorums.getOrDefault(shard, 0);
     }

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.payledger.ledger.gateway.Janitor;
 import org.payledger.ledger.model.AccountDefinition;
 import org.payledger.ledger.model.AccountKind;
@@ -21,10 +24,11 @@ import org.payledger.ledger.model.Outcome;
 import org.payledger.ledger.model.Recorded;
 import org.payledger.ledger.model.SlotMap;
 import org.payledger.ledger.shard.RowKeys;
+import org.payledger.ledger.shard.RuleVersion;
 import org.payledger.ledger.store.Store;
 import org.payledger.ledger.store.Table;
 
-/** A mending has rebuilt a refund's claim in a slot that is not its key's, and the true claim is gone. */
+/** A mending has rebuilt a claim in a slot that is not its key's, and the true claim is gone. */
 @Timeout(120)
 final class RepeatedKeysTest {
     @ParameterizedTest
@@ -35,19 +39,105 @@ final class RepeatedKeysTest {
             rig.call(gateway -> gateway.createAccount(new AccountDefinition("m", AccountKind.MERCHANT, "USD", 0, 0)));
             Recorded paid = applied(rig, "sale", new Order.Payment("c", "m", 100, 0, "USD", Metadata.NONE));
             Order refund = new Order.Refund(paid.id(), "", 1, Metadata.NONE);
-            String key = IntStream.iterate(0, i -> i + 1).mapToObj(i -> "refund" + i)
-                    .filter(text -> Rig.SLOTS.shardOf(hash(text).slot()) != paid.shard()).findFirst().orElseThrow();
+            String key = name("refund", text -> Rig.SLOTS.shardOf(hash(text).slot()) != paid.shard());
             Recorded first = applied(rig, key, refund);
             forceAndMend(rig, paid.shard());
             misplaceClaim(rig, hash(key), isOfUnknownSlot ? KeyHash.UNKNOWN_SLOT : SlotMap.slotOf("c"), paid.shard());
             assertThat(rig.verify().findings()).isEmpty();
 
             assertThat(applied(rig, key, refund).id()).isNotEqualTo(first.id());
-            Verification.Report report = rig.verify();
-            assertThat(report.unchecked()).isEmpty();
-            assertThat(report.findings()).singleElement().satisfies(
-                    finding -> assertThat(finding.sentence()).contains(Rig.IDS.format(first), "second payment"));
+            assertFound(rig, first);
         }
+    }
+
+    @Test
+    void aSecondPaymentOnAnotherShardIsFound(@TempDir Path directory) {
+        payAgainOnAnotherShard(directory, RuleVersion.V0_4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "repeats are looked for on one shard", withExceptions = AssertionError.class)
+    void alsoIfTheFirstDoesNotTellItsTag(@TempDir Path directory) {
+        payAgainOnAnotherShard(directory, RuleVersion.V0_3);
+    }
+
+    @Test
+    void soIsThatOfATaggedKeyWhoseSlotHasMoved(@TempDir Path directory) {
+        payAgainAfterTheTagLeft(directory, false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a claim in the plain slot is never suspected", withExceptions = AssertionError.class)
+    void alsoIfAMendingTookItForAPlainKey(@TempDir Path directory) {
+        payAgainAfterTheTagLeft(directory, true);
+    }
+
+    /** The mending of the payee's home does the guessing. */
+    private static void payAgainOnAnotherShard(Path directory, RuleVersion madeBy) {
+        try (Rig rig = new Rig(directory, 1)) {
+            rig.ledger.follow(madeBy);
+            Order.Transfer transfer = openAccounts(rig);
+            String key = name("order", text -> Rig.SLOTS.shardOf(hash(text).slot()) == 2);
+            Recorded first = applied(rig, key, transfer);
+            rig.ledger.follow(RuleVersion.LATEST);
+            forceAndMend(rig, 1);
+            move(rig, transfer.from(), 2);
+            rig.ledger.announce(rig.nodes.getFirst().settledSlots().orElseThrow());
+            loseClaim(rig, key, 2);
+            assertThat(applied(rig, key, transfer).shard()).isNotEqualTo(first.shard());
+            assertFound(rig, first);
+        }
+    }
+
+    /** The tag's slot is with the payer at first, so the result leaves it out. */
+    private static void payAgainAfterTheTagLeft(Path directory, boolean isGuessed) {
+        try (Rig rig = new Rig(directory, 1)) {
+            Order.Transfer transfer = openAccounts(rig);
+            String tag = account("basket", 2);
+            String key = name("{" + tag + "}",
+                    text -> Rig.SLOTS.shardOf(KeyHash.untaggedSlot(hash(text).digest())) == 1);
+            move(rig, tag, 0);
+            Recorded first = applied(rig, key, transfer);
+            if (isGuessed) forceAndMend(rig, 1);
+            move(rig, tag, 2);
+            loseClaim(rig, key, 2);
+            assertThat(applied(rig, key, transfer).id()).isNotEqualTo(first.id());
+            assertFound(rig, first);
+        }
+    }
+
+    private static void assertFound(Rig rig, Recorded first) {
+        Verification.Report report = rig.verify();
+        assertThat(report.unchecked()).isEmpty();
+        assertThat(report.findings()).singleElement().satisfies(
+                finding -> assertThat(finding.sentence()).contains(Rig.IDS.format(first), "second payment"));
+    }
+
+    /** Returns a transfer from shard 0 to shard 1. */
+    private static Order.Transfer openAccounts(Rig rig) {
+        String payer = account("c", 0);
+        String payee = account("m", 1);
+        rig.call(gateway -> gateway.createAccount(new AccountDefinition(payer, AccountKind.CUSTOMER, "USD", 100, 0)));
+        rig.call(gateway -> gateway.createAccount(new AccountDefinition(payee, AccountKind.MERCHANT, "USD", 0, 0)));
+        return new Order.Transfer(payer, payee, 1, "USD", Metadata.NONE);
+    }
+
+    private static void move(Rig rig, String account, int target) {
+        rig.moveSlots(SlotMap.slotOf(account), SlotMap.slotOf(account) + 1, target);
+    }
+
+    private static void loseClaim(Rig rig, String key, int owner) {
+        synchronized (rig.ledger) {
+            rig.nodes.getFirst().stores.get(owner).delete(Table.CLAIMS, RowKeys.key(hash(key)));
+        }
+    }
+
+    private static String account(String prefix, int shard) {
+        return name(prefix, id -> Rig.SLOTS.shardOf(SlotMap.slotOf(id)) == shard);
+    }
+
+    private static String name(String prefix, Predicate<String> wanted) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> prefix + i).filter(wanted).findFirst().orElseThrow();
     }
 
     private static void forceAndMend(Rig rig, int shard) {
