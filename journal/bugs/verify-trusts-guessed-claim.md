@@ -13,4 +13,8 @@ A refund, void or reversal is always made on the shard of what it names.
 
 **Cost.** A ledger that was never forced pays nothing. Any other reads a shard's keys again for each 200,000 such transactions.
 
-**What stays.** By the code, a guessed claim still hides a second payment on another shard of a key from before 0.4.0, or of a tagged key whose slot has moved.
+**What stays.** A guessed claim still hides a second payment in two cases, which are open. In their tests a real mending makes the guess, and the test deletes the true claim. Without the guess, `verify` finds each.
+
+- A key from before 0.4.0 pays again on another shard (`RepeatedKeysTest.alsoIfTheFirstDoesNotTellItsTag`). A fix needs the shards to exchange their suspects.
+- A tagged key's slot has moved, and a mending has given the key a claim in the plain slot, which is never suspected (`alsoIfAMendingTookItForAPlainKey`). This hides a second payment on the same shard too. Suspecting every
+  tagged key would find that one, but would read the shard's keys again for each 200,000 of them, and still miss one on another shard. Neither fix was tried.

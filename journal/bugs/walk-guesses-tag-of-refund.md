@@ -20,5 +20,8 @@ and skip it. A tag that was none of the accounts was taken for no tag, so the wa
 
 **Cost.** The walk reads the shard's claims once more for each 100,000 results that have no claim in the plain slot.
 
-**What stays.** A result of 0.2.0 whose tag was on another shard has its tag nowhere on its own, so at version 4 its shard still waits for `finalize`. By the code, guesses that 0.4.0 made, or that came with a move, can still mislead the walk. That takes a rival, and the
-loss of the true claim on another shard too.
+**What stays.** Two bugs are open. Both were found by reading, and then shown in scripted tests, but not on real processes. No fix was tried, since there was no time left to test a change to the mending.
+
+- A guess that came with a move misleads the walk. A mending of the payee's home guesses that a plain key from before 0.4.0 was tagged with the payee, and that slot moves to the executing shard. If the key then loses its true claim while a rival
+  serves, the walk takes the guess for its tag, and the key pays twice (`GuessedTagTest.alsoIfAMoveBroughtAGuess`). Without the guess it pays once. By the code, a guess that 0.4.0 made does the same, but the scripted tests cannot run that release's mending.
+- A result of 0.2.0 whose tag was on another shard has its tag nowhere on its own, so at version 4 its shard waits for `finalize` (`norDoesOneOfTheFirstReleases`). It then replays the key (`finalizingEndsThatWait`).
