@@ -56,10 +56,17 @@ One more fix lets a leader stop waiting for a follower that it knows to be silen
 | Before it (985bd03d) | 297.7, 301.3, 309.7 | 11.1, 8.0, 8.7 | 47.9, 19.0, 19.0 |
 | With it (67189354) | 293.5, 312.1, 309.0 | 12.4, 8.6, 8.1 | 26.9, 21.1, 19.9 |
 
-The last fixes note the clocks' steps with each entry, have followers say how far they have applied, time a request from its arrival, and give small tables no huge pages. The first run of each, and the second before them,
+The next fixes note the clocks' steps with each entry, have followers say how far they have applied, time a request from its arrival, and give small tables no huge pages. The first run of each, and the second before them,
 shared their host's cores. The ranges overlap, so they show no change.
 
 | Version | Server CPU for a payment, µs | p50, ms | p99, ms |
 |---|---|---|---|
 | Before them (ce308398) | 273.7\*, 302.4\*, 305.9 | 15.3\*, 9.6\*, 9.0 | 56.7\*, 24.2\*, 22.9 |
 | With them (b79f531b) | 258.9\*, 310.3, 306.5 | 23.3\*, 10.4, 8.3 | 60.4\*, 25.2, 21.1 |
+
+After those, each log entry notes its moment for a later witness, and the keys' horizon has a floor. The first run before them shared its host's cores. The ranges overlap, so they show no change.
+
+| Version | Server CPU for a payment, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Before them (b79f531b) | 298.9\*, 310.0, 298.8 | 10.1\*, 9.4, 7.4 | 51.2\*, 24.3, 17.0 |
+| With them (92543bb3) | 302.0, 301.4, 311.2 | 8.3, 8.1, 9.7 | 19.4, 17.7, 26.2 |
