@@ -1,4 +1,4 @@
-# A thin and a full event counted one return of a refund twice
+# A thin and a full event counted one return of a refund twice (partly open)
 
 **Found by** a tester of the fixes, a model, as a lead.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The fetched state bore the thin event's time. So the success, which was older than that state, seemed to end one return, and the next event to begin another.
 
-**Fix.** A refund's fetched state is ordered by the time of the fetch, as a dispute's already was.
+**Fix.** A refund's fetched state is ordered by [the earliest time](thin-fetch-hides-return.md) that the fetch can have had.
 
 **Test.** `StripeRefundsTest.aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents`.
 
-**Cost.** That order rests on the node's clock, which the signature's check holds to within five minutes of Stripe's.
+**What stays.** The node's clock may be five minutes ahead of Stripe's. So full events that are younger than that can still list the return again (`norIfTheyAreUnderFiveMinutesOld`, which is expected to fail).
+Two ways of dating the fetch later each hid a real return.
+
+**Cost.** None.

@@ -6,9 +6,11 @@
 
 **Cause.** The fetched success was dated by the node's clock, in microseconds. Stripe dates its events in whole seconds, and its clock may be behind the node's.
 
-**Fix.** A fetched success gets the earliest time that it can have: after any return that is known, in or after its event's second, and within the signature's five minutes of the fetch.
-Cutting the fetch's time to whole seconds would have left the case of a clock that is ahead.
+**Fix.** A fetched refund gets the earliest time that it can have: its event's second, or the signature's five minutes before the fetch, whichever is later.
 
-**Tests.** `StripeRefundsTest.aFetchedSuccessHidesNoReturnThatFollowsIt`, and the one after it.
+**What failed.** A first fix did that only for a success, and dated it after any return that was known. The tester of that fix, a model, saw a slow fetch withdraw a return that had overtaken it, and a fetched return
+outlast its success. Cutting the fetch's time to whole seconds would have left the case of a clock that is ahead.
 
-**Cost.** A return whose event comes just after the fetch of the success that ended it is listed until the event of that success comes.
+**Tests.** `StripeRefundsTest.aFetchedSuccessHidesNoReturnThatFollowsIt`, and the two after it.
+
+**Cost.** A recent return is listed until the event of its success comes, though a fetch has shown that success already.

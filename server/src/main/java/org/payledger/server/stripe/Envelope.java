@@ -1,10 +1,14 @@
 package org.payledger.server.stripe;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import org.payledger.server.api.Syntax;
+import org.payledger.server.auth.WebhookVerifier;
 import org.payledger.server.http.Problem;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -19,7 +23,7 @@ import tools.jackson.databind.node.MissingNode;
  *        platform's own. Until {@link OwnAccount} has found that it is, it is the {@code account} too
  * @param live false for an event of test mode
  * @param time in microseconds, or 0
- * @param seen when its object was as it shows, which for a thin event may be much later
+ * @param seen the earliest that its object can have been as it shows, which for a thin event may be much later
  * @param request the API request that caused it, or empty
  * @param before its {@code previous_attributes}
  */
@@ -60,9 +64,12 @@ record Envelope(String name, String type, String account, String context, boolea
     /** The envelope of a thin event's own object, which was asked for at a time. */
     Envelope thin(Sighting.Kind kind, Instant fetched) {
         long asked = Math.max(time, ChronoUnit.MICROS.between(Instant.EPOCH, fetched));
+        // Stripe dates a full event in whole seconds, and its clock may be behind this node's.
+        long earliest = Math.max(SECONDS.toMicros(MICROSECONDS.toSeconds(time)),
+                asked - SECONDS.toMicros(WebhookVerifier.TOLERANCE_SECONDS));
         // A dispute's states are ordered by their times, and this state may be much later than the event.
         return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context, live,
-                kind == Sighting.Kind.DISPUTE ? asked : time, asked, "", MissingNode.getInstance());
+                kind == Sighting.Kind.DISPUTE ? asked : time, earliest, "", MissingNode.getInstance());
     }
 
     Envelope ofOwnAccount() {

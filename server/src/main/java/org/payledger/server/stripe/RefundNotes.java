@@ -1,8 +1,5 @@
 package org.payledger.server.stripe;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +9,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.Fact;
-import org.payledger.server.auth.WebhookVerifier;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -86,28 +82,14 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
 
     RefundNotes with(Sighting sighting, Envelope event) {
         RefundNotes next = withTotal(sighting, event);
-        Turn seen = sighting.turn();
-        if (seen == null) return next;
-        Turn turn = seen.way == Turn.Way.SUCCEEDED ? backdated(seen, event) : seen;
+        Turn turn = sighting.turn();
+        if (turn == null) return next;
         // Those that have come back are first, in the order of their listing, so that the limit drops none that is listed.
         List<Turn> latest = Stream.concat(turns.stream(), Stream.of(turn))
                 .collect(Collectors.toMap(Turn::refund, one -> one, Turn::join,
                         LinkedHashMap::new))
                 .values().stream().sorted(Comparator.comparing(one -> one.way != Turn.Way.RETURNED)).toList();
         return new RefundNotes(next.totals, next.failures, takenBack, latest);
-    }
-
-    /**
-     * A success that was fetched is dated by this node's clock, which may be ahead of Stripe's. It must end a return that is known, and
-     * must not hide one that is heard of later. So it gets the earliest time that it can have, which for a full event is its own.
-     */
-    private Turn backdated(Turn fetched, Envelope event) {
-        long known = turns.stream().filter(turn -> turn.refund.equals(fetched.refund) && turn.way == Turn.Way.RETURNED)
-                .mapToLong(turn -> turn.time + 1).max().orElse(0);
-        long earliest = Math.max(SECONDS.toMicros(MICROSECONDS.toSeconds(event.time())),
-                fetched.time - SECONDS.toMicros(WebhookVerifier.TOLERANCE_SECONDS));
-        return new Turn(fetched.refund, Math.min(fetched.time, Math.max(known, earliest)), fetched.way, fetched.dated,
-                fetched.seen);
     }
 
     /** A turn past the limit is forgotten once its own event has listed it. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A charge stands, and its refunds fail, come back or look like the release of what was not captured. */
 class StripeRefundsTest extends StripeScript {
@@ -203,6 +204,13 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 7000");
     }
 
+    @Test
+    @ExpectedToFail(value = "the fetch may have come before those events", withExceptions = AssertionError.class)
+    void norIfTheyAreUnderFiveMinutesOld() {
+        rig.account.second = Instant.now().getEpochSecond() - 5;
+        aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents();
+    }
+
     /** Stripe dates its events in whole seconds, and by a clock that may be behind this node's. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
@@ -217,18 +225,32 @@ class StripeRefundsTest extends StripeScript {
         expect("succeeded 7000", "unfollowed");
     }
 
+    /** The fetch was answered before the refund came back, and its answer is applied after. */
     @Test
-    void butItEndsOneThatWasKnownBefore() {
+    void norOneThatOvertakesIt() {
         var refund = sale().pay().refund(3_000);
         rig.push();
-        rig.account.second = Instant.now().getEpochSecond() - 100;
+        rig.account.second = Instant.now().getEpochSecond();
         refund.setStatus("requires_action");
         rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
-        List<Event> returned = rig.account.take();
-        rig.send(returned);
+        rig.push();
         refund.setStatus("succeeded");
         rig.thin("refund.created", refund.getId());
-        rig.send(returned);
+        expect("succeeded 7000", "unfollowed");
+    }
+
+    @Test
+    void aFetchedReturnEndsWithItsSuccessThoughStripesClockIsBehind() {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        refund.setStatus("requires_action");
+        refund.setFailureBalanceTransaction("txn_back");
+        rig.thin("refund.created", refund.getId());
+        expect("succeeded 7000", "unfollowed");
+        rig.account.second = Instant.now().getEpochSecond() - 100;
+        refund.setStatus("succeeded");
+        rig.account.emit("refund.updated", refund);
+        rig.push();
         expect("succeeded 7000");
     }
 
