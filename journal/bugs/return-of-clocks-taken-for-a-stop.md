@@ -7,9 +7,9 @@ A script then showed the same on a shard that was added while the clocks were be
 
 **Cause.** A step ahead [may be a stop](clocks-behind-hide-a-shards-stop.md), unless it returns to where the clocks once were. Such a shard had no note from before they went back, so it took their return for a year's stop.
 
-**Fix.** If the clocks are behind at a shard's first note, it also notes where they would be level with ledger time. That is only a place to return to, so a stop still counts against holds from before the first note.
-A new shard makes its first note once it has its time.
+**Fix.** If the clocks are behind or ahead at a shard's first note, it also notes where they would be level with ledger time. That is only a place to return to, so a stop still counts against holds from before the first note.
+A new shard makes its first note once it has its time. The fix at first left out clocks that were ahead, and seed 17000405 on 92543bb3 found that.
 
-**Tests.** `HiddenStopsTest.clocksThatWereBehindBeforeVersion5CostAHoldOnlyItsStops` and `soDoThoseThatAreBehindWhenAShardIsAdded`.
+**Tests.** `HiddenStopsTest.clocksThatWereBehindBeforeVersion5CostAHoldOnlyItsStops`, and the two after it.
 
 **Cost.** One small row. As on any other shard, a stop that lasts about as long as the clocks are behind now looks like their return.

@@ -11,7 +11,7 @@ import org.payledger.ledger.store.Store;
 final class ClockSteps {
     /** Clocks that have come so many times nearer to where they once were have been put right, and so tell of no stop. */
     private static final int NEARER = 8;
-    /** Clocks that are already behind at the first note were once level with ledger time, and may return there. */
+    /** Clocks that are already behind or ahead at the first note were once level with ledger time, and may return there. */
     private static final long BEFORE_THE_FIRST = 0;
 
     /** How far the clocks were beyond the time that had been seen. Only the differences mean anything. */
@@ -21,10 +21,10 @@ final class ClockSteps {
         offsets = new Lags(store, RowKeys.CLOCK_STEPS);
     }
 
-    /** @param behindMicros how far the clocks are behind ledger time */
+    /** @param behindMicros how far the clocks are behind ledger time, or negative if they are ahead */
     void note(long time, long offset, long behindMicros) {
         if (offsets.isEmpty()) {
-            if (behindMicros > Leaps.TOLERANCE_MICROS) offsets.put(BEFORE_THE_FIRST, offset + behindMicros);
+            if (Math.abs(behindMicros) > Leaps.TOLERANCE_MICROS) offsets.put(BEFORE_THE_FIRST, offset + behindMicros);
             offsets.put(time, offset);
         } else {
             offsets.note(time, offset);

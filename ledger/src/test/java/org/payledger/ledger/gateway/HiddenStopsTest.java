@@ -205,6 +205,19 @@ final class HiddenStopsTest extends LedgerScript {
     }
 
     @Test
+    void soDoThoseThatWereAheadAndComeBackFromBehind() {
+        var old = new SmallLedger(RuleVersion.V0_4);
+        old.stop(0, 365 * DAY);
+        old.finalizeUpgrade();
+        Order brief = old.captureOf("brief", 39);
+        Order lasting = old.captureOf("lasting", 43);
+        old.stop(0, -DAY);
+        old.stop(40 * SECOND, 0);
+        assertThatThrownBy(() -> old.assertApplied(brief)).isInstanceOf(Unavailable.class);
+        old.assertApplied(lasting);
+    }
+
+    @Test
     void soDoThoseThatAreBehindWhenAShardIsAdded() {
         var grown = new SmallLedger(RuleVersion.V0_5);
         grown.stop(0, -DAY);
