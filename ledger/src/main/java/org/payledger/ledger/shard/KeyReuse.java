@@ -59,8 +59,14 @@ final class KeyReuse {
         return mayHaveForgottenAKey() && isStale(listed, header.clock);
     }
 
-    /** The horizon passes 0 once the ledger has run for a key's life. The key's own shard may have run a window longer. */
+    /**
+     * The horizon passes 0 once this shard has run for a key's life. The key's own shard may have run for longer, by a window under
+     * the rules of version 4, and at most by the calendar.
+     */
     private boolean mayHaveForgottenAKey() {
+        if (header.follows(RuleVersion.V0_5)
+                && header.clock - header.ageing.firstTime() + rules.windowMicros() > rules.keyLifeMicros())
+            return true;
         return header.follows(RuleVersion.V0_4) && header.ageing.horizon(header.clock) + rules.windowMicros() > 0;
     }
 
