@@ -45,7 +45,8 @@ final class KeyReuse {
         long amount = PaymentTerms.of(payment).amount();
         return switch (notice) {
             case Notice.Plain(Fact fact, long time) ->
-                fact.amount() > amount || isStale(time, payment.time()) || isStale(listed, payment.time());
+                (fact.amount() > amount && hasRunForAKeysLife()) || isStale(time, payment.time())
+                        || isStale(listed, payment.time());
             case Notice.Processing(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Captured(Charge charge) -> isSuspect(charge, 0, payment);
             case Notice.Failed(Charge charge) -> isSuspect(charge, 0, payment);
@@ -59,14 +60,14 @@ final class KeyReuse {
         return mayHaveForgottenAKey() && isStale(listed, header.clock);
     }
 
-    /**
-     * The horizon passes 0 once this shard has run for a key's life. The key's own shard may have run for longer, by a window under
-     * the rules of version 4, and at most by the calendar.
-     */
+    /** The key's own shard may have run while this one was down, but no longer than the calendar says. */
     private boolean mayHaveForgottenAKey() {
-        if (header.follows(RuleVersion.V0_5)
-                && header.clock - header.ageing.firstTime() + rules.windowMicros() > rules.keyLifeMicros())
-            return true;
+        return hasRunForAKeysLife() || (header.follows(RuleVersion.V0_5)
+                && header.clock - header.ageing.firstTime() + rules.windowMicros() > rules.keyLifeMicros());
+    }
+
+    /** The horizon passes 0 once this shard has run for a key's life. The key's own shard may have run a window longer. */
+    private boolean hasRunForAKeysLife() {
         return header.follows(RuleVersion.V0_4) && header.ageing.horizon(header.clock) + rules.windowMicros() > 0;
     }
 

@@ -71,6 +71,19 @@ final class ReusedKeysTest extends LedgerScript {
     }
 
     @Test
+    void downtimeAloneCastsNoDoubtOnALargeAmount() {
+        sweepAfter(0);
+        for (int stop = 0; stop < 11; stop++) {
+            world.pass(3 * DAY);
+            IntStream.range(0, 4).forEach(world::restart);
+            sweepAfter(0);
+        }
+        pay();
+        assertThat(send(Notice.of(new Fact(Fact.Type.DISPUTE_OPENED, "d", 101)))).isEqualTo(Delivery.APPLIED);
+        assertThat(openAnomalies()).doesNotContain(Anomaly.Kind.UNMATCHED);
+    }
+
+    @Test
     void norDoesOneThatComesJustBeforeTheKeyIsUsedAgain() {
         pay();
         sweepAfter(33 * DAY);
