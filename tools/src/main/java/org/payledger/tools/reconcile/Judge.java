@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.tools.reconcile.Clue.Category;
 import org.payledger.tools.reconcile.Clue.Learned;
@@ -158,9 +159,7 @@ record Judge(long from, long to, long lateness) {
         for (Attempt attempt : attempts) {
             if (matches(attempt)) continue;
             String reason = excuse(history, attempt.story());
-            reasons.add(reason.isEmpty() && isBookedLate(attempt)
-                    ? "it was under way before --from and booked after; the report before lacks it"
-                    : reason);
+            reasons.add(reason.isEmpty() ? excuseLateBooking(attempt) : reason);
         }
         return reasons.isEmpty() || reasons.contains("") ? "" : reasons.getFirst();
     }
@@ -171,12 +170,25 @@ record Judge(long from, long to, long lateness) {
     }
 
     /** A processor may book a slow charge days after it began. Only the rows' own dates show that it did so only once. */
-    private boolean isBookedLate(Attempt attempt) {
+    private String excuseLateBooking(Attempt attempt) {
         Story own = attempt.story();
-        return attempt.ended() >= from && own.isBookedBy(0, before(own, Step::first, to))
-                && own.rows.stream().filter(row -> row.category() == Category.CHARGE).count() == 1
-                && own.rows.stream()
-                        .allMatch(row -> row.booked() != 0 && row.booked() + SECOND > from && row.booked() < to);
+        List<Row> taken = own.rows.stream().filter(row -> row.category() == Category.CHARGE).toList();
+        if (attempt.ended() < from || taken.size() != 1 || !isDatedWithin(own)) return "";
+        String late = "it was under way before --from and booked after; the report before lacks it";
+        int ledgersEnd = before(own, Step::first, to);
+        if (own.isBookedBy(0, ledgersEnd)) return late;
+        // Rows that cancel have the right net whatever their amount.
+        if (own.rows.size() > 1 && taken.getFirst().amount() != own.netAfter(ledgersEnd)) return "";
+        return IntStream.rangeClosed(ledgersEnd + 1, before(own, Step::first, to + lateness))
+                .anyMatch(end -> own.isBookedBy(0, end))
+                        ? late + "; the ledger heard of its end just after --to, which must not be in the next report too"
+                        : "";
+    }
+
+    /** Whether each row's own date puts it in the period. */
+    private boolean isDatedWithin(Story story) {
+        return story.rows.stream()
+                .allMatch(row -> row.booked() != 0 && row.booked() + SECOND > from && row.booked() < to);
     }
 
     private static boolean isConvertedInPieces(Story story) {

@@ -22,6 +22,8 @@ import org.payledger.tools.reconcile.Clue.Row;
 /** The period is from 100 to 200, and news takes up to 10. */
 class JudgeTest {
     private static final Judge JUDGE = new Judge(100, 200, 10);
+    private static final Judge BEFORE = new Judge(0, 100, 10);
+    private static final Judge AFTER = new Judge(200, 400, 10);
     private static final Clue NEW = new Made("p", "c", 1000, "USD", 101);
     private static final Clue OLD = new Made("p", "c", 1000, "USD", 1);
 
@@ -60,7 +62,11 @@ class JudgeTest {
     }
 
     private static String judge(Clue... clues) {
-        return String.join(", ", JUDGE.judge(List.of(clues)).stream()
+        return judge(JUDGE, List.of(), clues);
+    }
+
+    private static String judge(Judge period, List<Clue> facts, Clue... rows) {
+        return String.join(", ", period.judge(Stream.concat(facts.stream(), Stream.of(rows)).toList()).stream()
                 .map(one -> Difference.words(one.part()) + " " + Difference.words(one.finding())).toList());
     }
 
@@ -157,6 +163,35 @@ class JudgeTest {
                 of("card", News.PAYMENT_SUCCEEDED, 1000, -1000, 150));
         assertThat(judge(heard, dated("card", 1000))).isEqualTo("charge excused");
         assertThat(judge(heard)).isEqualTo("charge missing in report");
+    }
+
+    @Test
+    void aDebitThatIsBookedLateMayBounceAtTheEdge() {
+        List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 205));
+        Clue taken = dated("ch", 1000);
+        Clue bounce = dated("ch", -1000);
+        assertThat(judge(heard, taken, bounce)).isEqualTo("charge excused");
+        assertThat(judge(heard, taken, taken, bounce)).isEqualTo("charge differs");
+        assertThat(judge(heard, taken, taken, bounce, bounce)).isEqualTo("charge differs");
+        assertThat(judge(heard, taken, dated("ch", -900))).isEqualTo("charge differs");
+        assertThat(judge(heard, dated("ch", 900), bounce)).isEqualTo("charge differs");
+        assertThat(judge(heard, dated("ch", 900), dated("ch", -900))).isEqualTo("charge differs");
+        assertThat(judge(heard, rowOf("ch", 1000), bounce)).isEqualTo("charge differs");
+        assertThat(judge(heard, chargeOf(1000, 250), bounce)).isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 210), taken, bounce))
+                .isEqualTo("charge differs");
+        assertThat(judge(OLD, begun(2), taken, bounce)).isEqualTo("charge differs");
+        assertThat(judge(BEFORE, heard)).as("nothing else shows a lost charge row")
+                .isEqualTo("charge missing in report");
+        assertThat(judge(AFTER, heard)).as("or names the bounce").isEqualTo("charge excused");
+    }
+
+    @Test
+    void orSucceedThereForLess() {
+        List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_SUCCEEDED, 800, 200, 205));
+        assertThat(judge(heard, dated("ch", 800))).isEqualTo("charge excused");
+        assertThat(judge(heard, dated("ch", 799))).isEqualTo("charge differs");
+        assertThat(judge(heard, dated("ch", 800), dated("ch", 800))).isEqualTo("charge differs");
     }
 
     private static Clue dated(String charge, long amount) {
@@ -269,7 +304,7 @@ class JudgeTest {
     }
 
     private static String judge(List<Clue> facts, Clue... rows) {
-        return judge(Stream.concat(facts.stream(), Stream.of(rows)).toArray(Clue[]::new));
+        return judge(JUDGE, facts, rows);
     }
 
     private static Clue of(String charge, News news, long captured, long toPayer, long time) {
