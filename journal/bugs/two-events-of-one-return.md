@@ -1,4 +1,4 @@
-# One return of a refund was counted twice, and `reconcile` cannot follow it (partly open)
+# One return of a refund was counted twice, and `reconcile` could not follow it (partly open)
 
 **Found by** the tester of connectors, a model. Both parts rest on a guess of what Stripe sends and books.
 
@@ -8,6 +8,15 @@
 
 **Fix.** Events within a minute of each other tell of one return, unless a success has been heard between them.
 
-**Tests.** `StripeRefundsTest.orThoughTwoTypesOfEventTellOfItASecondApart` and the one after it.
+`reconcile` goes by the rows' own dates. They match if all lie in the period, and take the refund out and back in turns, from the ledger's net at the start to its net at the end.
+A repeated row has its original's date, and a reversal that the ledger has missed leaves another net. Rows may begin with a return only if the ledger had the refund confirmed before the period.
 
-**What stays.** The false `differs` (`JudgeTest.aRefundMayComeBackAndBePaidAgain`, which is expected to fail). Passing such rows would pass a reversal that the ledger has missed. A fix needs a new kind of fact, and was not built.
+**Tests.** `StripeRefundsTest.orThoughTwoTypesOfEventTellOfItASecondApart` and the one after it. `JudgeTest.aRefundMayComeBackAndBePaidAgain` and the two after it.
+That test had rows with no dates, which were those that `aRepeatedRowIsNotHiddenByAReversal` must refuse, so no judge could pass both. Its rows now have dates.
+
+**Cost.** Old and new judges were compared over three periods, with each row dropped, repeated and changed. 410 more right sets of reports passed, and no more with a repeated row or a wrong amount.
+So did 93 that lack a row. In each, the ledger heard of a step within `--lateness` after an edge, where the older excuse lists it, as it does for a refund that never came back.
+
+**What stays.** Rows with no dates still differ. So do both reports if the return is in one period and the next payout in another (`itMayBePaidAgainInALaterPeriod`, which is expected to fail).
+No fix is possible from the feed: the first report is also that of a failure which the ledger has missed, and the second that of a refund which was paid twice.
+The list of exceptions is no evidence, since it drops an open return once the refund has succeeded again. A fix needs a new kind of fact. One run over both periods is right.

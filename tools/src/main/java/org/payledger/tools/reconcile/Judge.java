@@ -105,7 +105,7 @@ record Judge(long from, long to, long lateness) {
                 : story.known ? Finding.DIFFERS : Finding.MISSING_IN_LEDGER;
         String reason = fault;
         if (fault.isEmpty() && currency.equals(made.currency()) && (story.known || story.rows.isEmpty())) {
-            if (story.isBookedBy(start, end) && (story.part != Part.CHARGE
+            if (fits(story, start, end) && (story.part != Part.CHARGE
                     || history.attempts().stream().allMatch(this::matches))) {
                 // The ledger's times cannot say in which period a refund was booked that was requested before this one.
                 int confirmedBefore = before(story, Step::last, from);
@@ -124,6 +124,15 @@ record Judge(long from, long to, long lateness) {
         return new Difference(finding, made.payment(), story.part, story.subject,
                 story.rows.isEmpty() ? null : new Amount(net, currency),
                 story.known ? new Amount(expected, made.currency()) : null, places(story.rows), reason);
+    }
+
+    /**
+     * Whether the rows fit the steps from one up to another. A refund may come back and be paid again, which is no step.
+     * Its rows may begin with such a return only if it was confirmed before the period, or they may lack its payout.
+     */
+    private boolean fits(Story story, int start, int end) {
+        return story.isBookedBy(start, end) || (story.part == Part.REFUND && start <= before(story, Step::last, from)
+                && isDatedWithin(story) && story.isPaidInTurns(start, end));
     }
 
     /** What is wrong with a row whatever the net, or empty. */
@@ -212,7 +221,7 @@ record Judge(long from, long to, long lateness) {
         for (int start = surelyBookedBefore(story, from); start <= latestStart; start++) {
             for (int end = Math.max(start, surelyBookedBefore(story, to)); end <= before(story, Step::first,
                     to + lateness); end++) {
-                if (!story.isBookedBy(start, end)) continue;
+                if (!fits(story, start, end)) continue;
                 int ledgersStart = before(story, Step::first, from);
                 if (start > ledgersStart)
                     return "the ledger heard of it just after --from; it should be in the report before";

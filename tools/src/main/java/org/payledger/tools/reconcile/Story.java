@@ -1,6 +1,7 @@
 package org.payledger.tools.reconcile;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.payledger.tools.reconcile.Clue.Category;
@@ -73,6 +74,22 @@ final class Story {
         long returned = rows.stream().mapToLong(row -> Math.max(0, row.amount())).sum();
         return netAfter(end) - netAfter(start) == net
                 && (part == Part.CHARGE || returned <= returnedBetween(start, end));
+    }
+
+    /**
+     * Whether the rows, by their dates, pay this refund out and take it back in turns, from its net at one step to that at
+     * another. A repeated row cannot do so, since it has the date of its original.
+     */
+    boolean isPaidInTurns(int start, int end) {
+        long net = netAfter(start);
+        if (net == 0 && start == end) return false;
+        long previous = 0;
+        for (Row row : rows.stream().sorted(Comparator.comparingLong(Row::booked)).toList()) {
+            net += row.amount();
+            if (row.booked() == previous || (net != 0 && net != -amount)) return false;
+            previous = row.booked();
+        }
+        return net == netAfter(end);
     }
 
     /** A dispute may take less than it claims, which the ledger hears of as a part that has come back at once. */

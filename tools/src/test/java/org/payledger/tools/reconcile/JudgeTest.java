@@ -58,7 +58,12 @@ class JudgeTest {
     }
 
     private static Clue refund(long amount) {
-        return row(amount < 0 ? Category.REFUND : Category.REFUND_FAILURE, "re", amount, "USD");
+        return refund(amount, 0);
+    }
+
+    private static Clue refund(long amount, long booked) {
+        return new Row("p", amount < 0 ? Category.REFUND : Category.REFUND_FAILURE, "re", "", amount, "USD", "", "",
+                booked, new Place(0, 2));
     }
 
     private static String judge(Clue... clues) {
@@ -298,9 +303,57 @@ class JudgeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a return that ends in a success is no fact", withExceptions = AssertionError.class)
     void aRefundMayComeBackAndBePaidAgain() {
-        assertThat(judge(NEW, refunded(150), charge(1000), refund(-300), refund(300), refund(-300))).isEmpty();
+        assertThat(judge(NEW, refunded(150), charge(1000), out(150), back(160), out(170))).isEmpty();
+        assertThat(judge(NEW, refunded(150), charge(1000), out(170), out(150), back(160))).isEmpty();
+        assertThat(judge(OLD, collected(2), refunded(50), back(160), out(170))).isEmpty();
+        assertThat(judge(OLD, collected(2), refunded(50), refundCameBack(180), back(160), out(170), back(180)))
+                .isEmpty();
+        assertThat(judge(OLD, collected(2), refunded(205), out(150), back(160), out(170))).isEqualTo("refund excused");
+    }
+
+    @Test
+    void butNoneOfItsRowsMayBeMissingRepeatedOrWrong() {
+        List<Clue> heard = List.of(OLD, collected(2), refunded(150));
+        List<List<Clue>> wrong = List.of(List.of(back(160), out(170)), List.of(out(150), out(170)),
+                List.of(out(150), back(160)), List.of(out(150), back(160), out(150)),
+                List.of(out(150), out(155), back(160)), List.of(back(140), out(150), out(170)),
+                List.of(out(150), back(160), back(160), out(170)), List.of(out(150), back(160), out(170), out(170)),
+                List.of(out(150), back(160), back(160), out(170), out(170)),
+                List.of(out(150), refund(299, 160), refund(-299, 170)), List.of(out(150), back(160), refund(-299, 170)),
+                List.of(out(150), back(160), out(250)), List.of(refund(-300), back(160), out(170)));
+        assertThat(wrong).allSatisfy(
+                rows -> assertThat(judge(heard, rows.toArray(Clue[]::new))).isEqualTo("refund differs"));
+    }
+
+    @Test
+    void andTheLedgerMustHaveTheRefundAsItsRowsFindAndLeaveIt() {
+        List<Clue> asked = List.of(OLD, collected(2), learned(News.REFUND_REQUESTED, "re", 300, 300, 50),
+                learned(News.REFUND_SUCCEEDED, "re", 300, 0, 150));
+        assertThat(judge(asked, out(150), back(160), out(170))).isEqualTo("refund excused");
+        assertThat(judge(asked, out(150), back(160))).isEqualTo("refund differs");
+        assertThat(judge(asked, back(160), out(170))).isEqualTo("refund differs");
+        assertThat(judge(OLD, collected(2), refunded(105), back(160), out(170))).isEqualTo("refund differs");
+        assertThat(judge(OLD, collected(2), refunded(50), out(150), back(160))).isEqualTo("refund differs");
+        assertThat(judge(OLD, collected(2), refunded(205), out(150), back(160))).isEqualTo("refund differs");
+        List<Clue> failed = List.of(OLD, collected(2), refunded(20), refundCameBack(30));
+        assertThat(judge(failed, out(150), back(160))).isEqualTo("refund differs");
+        assertThat(judge(failed, back(160), out(170))).isEqualTo("refund differs");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a return that ends in a success is no fact", withExceptions = AssertionError.class)
+    void itMayBePaidAgainInALaterPeriod() {
+        List<Clue> heard = List.of(OLD, collected(2), refunded(150));
+        assertThat(judge(heard, out(150), back(160)) + judge(AFTER, heard, out(250))).doesNotContain("differs");
+    }
+
+    private static Clue out(long booked) {
+        return refund(-300, booked);
+    }
+
+    private static Clue back(long booked) {
+        return refund(300, booked);
     }
 
     private static String judge(List<Clue> facts, Clue... rows) {
