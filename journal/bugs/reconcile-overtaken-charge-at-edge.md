@@ -10,5 +10,10 @@
 
 **Test.** `JudgeTest.aChargeMayOvertakeTheFailureBeforeItAtAnEdge`.
 
-**What stays.** The overtaken capture (`soMayACaptureTheOneBeforeIt`, which is expected to fail). The ledger keeps only the larger total. Excusing any part of it would excuse a wrong amount on both days too,
-so that was not built. One run over both periods is right.
+**What stays.** The overtaken capture (`soMayACaptureTheOneBeforeIt`, which is expected to fail). One run over both periods is right.
+
+**What was tried.** An excuse for any part of a total that was heard of at an edge. It passed the right reports, and also those with a wrong amount, or a missing or repeated row, so it was dropped.
+
+No fix within `reconcile` is possible. On a real node, captures of 50.00 and 25.00 whose events came out of order left the same facts as one of 75.00.
+So 49.99 is a right first report, of a day that 25.01 follows, and 25.00 is a right second one. A judge that passes every right report passes those two together, and a cent is lost.
+`capturesThatDoNotAddUpFailOneOfTheirReports` guards against that. A fix needs the ledger to keep a total that was overtaken.

@@ -10,5 +10,10 @@
 
 **Test.** `JudgeTest.aSlowChargeMayBeBookedInALaterPeriodIfItsRowIsDatedThere`.
 
-**What stays.** The first period still calls the charge missing (`itIsNotMissingFromThePeriodInWhichItBegan`, which is expected to fail), and so does the period in which one fails that was never booked. The ledger's facts are the same as for a
-booked debit whose row is really missing. Excusing both would let that pass in every period, so the false alarm stays. A fix must carry the charge's balance transaction through the notice, the journal and the feed, and was not built.
+**What stays.** The first period still calls the charge missing (`itIsNotMissingFromThePeriodInWhichItBegan`, which is expected to fail), and so does the period in which one fails that was never booked.
+
+**What was tried.** An excuse for a charge that has no row and is still under way at `--to`. In a sweep over three periods it passed 284 more right sets of reports, and 622 more that lack a row, so it was dropped.
+
+No fix within `reconcile` is possible. On a real node, a pending charge left the same facts with a balance transaction as without one. A first report with no row is right if the charge is booked late,
+and a second with no row is right if it was booked at once. A judge that passes every right report passes both, and so a charge that Stripe never paid. The same holds for a bounce, since a debit that was never booked has no rows.
+`aSlowChargeThatNoReportHasFailsOneOfThem` guards against that. A fix must carry the charge's balance transaction through the notice, the journal and the feed.

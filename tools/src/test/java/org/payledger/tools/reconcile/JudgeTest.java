@@ -134,6 +134,12 @@ class JudgeTest {
     }
 
     @Test
+    void aSlowChargeThatNoReportHasFailsOneOfThem() {
+        List<Clue> heard = List.of(NEW, begun(120), charged(120, 300));
+        assertThat(judge(heard) + judge(AFTER, heard)).contains("missing");
+    }
+
+    @Test
     void aDebitThatWasUnderWayExcusesOnlyItsOwnRow() {
         List<Clue> heard = List.of(OLD, begun(2), of("ch", News.PAYMENT_FAILED, 0, 1000, 140),
                 of("card", News.PAYMENT_SUCCEEDED, 1000, -1000, 150));
@@ -300,6 +306,13 @@ class JudgeTest {
     void soMayACaptureTheOneBeforeIt() {
         assertThat(judge(NEW, of("a", News.PAYMENT_SUCCEEDED, 750, 250, 201), rowOf("a", 500)))
                 .isEqualTo("charge excused");
+    }
+
+    @Test
+    void capturesThatDoNotAddUpFailOneOfTheirReports() {
+        List<Clue> heard = List.of(NEW, of("a", News.PAYMENT_SUCCEEDED, 750, 250, 201));
+        assertThat(judge(heard, rowOf("a", 499)) + judge(AFTER, heard, rowOf("a", 250))).contains("differs");
+        assertThat(judge(heard, rowOf("a", 500)) + judge(AFTER, heard)).contains("differs");
     }
 
     @Test
