@@ -489,6 +489,42 @@ class JudgeTest {
                 List.of(new Net("c", toPayer)), 120 + amount / 100);
     }
 
+    @Test
+    void aDisputeMayBePreventedInOnePeriodAndReopenedInTheNext() {
+        List<Clue> heard = reopened(140, 250);
+        assertThat(judge(heard) + judge(AFTER, heard, dispute(-300))).isEmpty();
+        assertThat(judge(AFTER, heard)).isEqualTo("dispute missing in report");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a notice does not say whether its dispute is booked", withExceptions = AssertionError.class)
+    void itMayBeOpenAtTheEdgeWithNothingWithdrawn() {
+        assertThat(List.of(reopened(240, 250), reopened(140, 195)))
+                .allSatisfy(heard -> assertThat(judge(heard) + judge(AFTER, heard, dispute(-300)))
+                        .doesNotContain("missing", "differs"));
+    }
+
+    @Test
+    void aReopenedDisputeThatLacksARowFailsOneOfItsReports() {
+        List<Clue> late = reopened(240, 250);
+        assertThat(judge(late) + judge(AFTER, late, dispute(300), dispute(-300))).contains("missing");
+        assertThat(judge(late, dispute(-300)) + judge(AFTER, late, dispute(-300))).contains("differs");
+        List<Clue> early = reopened(140, 195);
+        assertThat(judge(early) + judge(AFTER, early)).contains("missing");
+    }
+
+    /** The facts of a dispute that was opened at 120, whether or not Stripe took the money then. */
+    private static List<Clue> reopened(long prevented, long again) {
+        return List.of(OLD, charged(2, 2), disputeStood(News.DISPUTE_OPENED, 300, 0, 300, 120),
+                disputeStood(News.DISPUTE_LOST, 300, 300, -300, prevented),
+                disputeStood(News.DISPUTE_OPENED, 600, 300, 300, again));
+    }
+
+    private static Clue disputeStood(News news, long amount, long reinstated, long held, long time) {
+        return new Learned("p", "", true, news, "du", "", amount, reinstated, "ch", 0, 1000, 2,
+                List.of(new Net("disputes:USD", held)), time);
+    }
+
     private static Clue dispute(long amount) {
         return row(amount < 0 ? Category.DISPUTE : Category.DISPUTE_REVERSAL, "du", amount, "USD");
     }
