@@ -1,6 +1,5 @@
 package org.payledger.server.stripe;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Instant;
@@ -64,9 +63,8 @@ record Envelope(String name, String type, String account, String context, boolea
     /** The envelope of a thin event's own object, which was asked for at a time. */
     Envelope thin(Sighting.Kind kind, Instant fetched) {
         long asked = Math.max(time, ChronoUnit.MICROS.between(Instant.EPOCH, fetched));
-        // Stripe dates a full event in whole seconds, and its clock may be behind this node's.
-        long earliest = Math.max(SECONDS.toMicros(MICROSECONDS.toSeconds(time)),
-                asked - SECONDS.toMicros(WebhookVerifier.TOLERANCE_SECONDS));
+        // Stripe's clock may be behind this node's.
+        long earliest = Math.max(time, asked - SECONDS.toMicros(WebhookVerifier.TOLERANCE_SECONDS));
         // A dispute's states are ordered by their times, and this state may be much later than the event.
         return new Envelope(name, KEPT_TYPES.contains(type) ? type : "", account, context, live,
                 kind == Sighting.Kind.DISPUTE ? asked : time, earliest, "", MissingNode.getInstance());

@@ -36,7 +36,7 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
      *
      * @param time when it was last seen to stand so
      * @param dated the times of the events that have shown it change from a success to a return
-     * @param seen how often its latest state has become a return, which is all that thin events show
+     * @param seen how often it has been seen to go from a success to a return, which is all that thin events show
      */
     record Turn(String refund, long time, Way way, List<Long> dated, int seen) {
         private static final int MAX_DATES = 8;
@@ -76,7 +76,14 @@ record RefundNotes(List<Total> totals, List<Failure> failures, List<String> take
                     .filter(date -> dated.stream().noneMatch(known -> Math.abs(date - known) < SAME_CHANGE_MICROS));
             return new Turn(refund, later.time, later.way,
                     Stream.concat(dated.stream(), fresh).limit(MAX_DATES).toList(),
-                    way != Way.RETURNED && later.way == Way.RETURNED ? returns() + 1 : seen);
+                    later.way == Way.RETURNED ? seenWith(news) : seen);
+        }
+
+        /** If it stands as returned after the news. A late success shows that it has come back since its last dated return. */
+        private int seenWith(Turn news) {
+            if (way != Way.RETURNED) return returns() + 1;
+            boolean between = news.way == Way.SUCCEEDED && dated.stream().allMatch(date -> date < news.time);
+            return between ? Math.max(seen, dated.size() + 1) : seen;
         }
     }
 

@@ -169,6 +169,29 @@ class StripeRefundsTest extends StripeScript {
     }
 
     @Test
+    void andWithinAMinuteOnceThatSuccessComes() {
+        var refund = sale().pay().refund(3_000);
+        rig.account.second++;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        rig.push();
+        closeFirstException();
+        rig.account.second += 10;
+        refund.setStatus("succeeded");
+        rig.account.emit("refund.updated", refund);
+        List<Event> late = rig.account.take();
+        rig.account.second += 10;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        rig.push();
+        rig.send(late);
+        expect("succeeded 7000", "unfollowed");
+        closeFirstException();
+        rig.send(late);
+        expect("succeeded 7000");
+    }
+
+    @Test
     void soIsOneThatOnlyThinEventsTellOf() {
         var refund = sale().pay().refund(3_000);
         rig.push();
@@ -237,6 +260,31 @@ class StripeRefundsTest extends StripeScript {
         refund.setStatus("succeeded");
         rig.thin("refund.created", refund.getId());
         expect("succeeded 7000", "unfollowed");
+    }
+
+    @Test
+    void aFetchedSuccessEndsAnOlderReturn() {
+        fetchASuccessAfterAReturn(400);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the fetch may have come before that return", withExceptions = AssertionError.class)
+    void alsoOneThatIsUnderFiveMinutesOld() {
+        fetchASuccessAfterAReturn(100);
+    }
+
+    private void fetchASuccessAfterAReturn(int seconds) {
+        var refund = sale().pay().refund(3_000);
+        rig.push();
+        rig.account.second = Instant.now().getEpochSecond() - seconds;
+        refund.setStatus("requires_action");
+        rig.account.emit("refund.updated", refund, Map.of("status", "succeeded"));
+        List<Event> returned = rig.account.take();
+        rig.send(returned);
+        refund.setStatus("succeeded");
+        rig.thin("refund.created", refund.getId());
+        rig.send(returned);
+        expect("succeeded 7000");
     }
 
     @Test
