@@ -69,3 +69,14 @@ Testers, who were models, judged these looser than they had been. A developer th
 | `ForcedMapTest.unlessNoOtherNodeIsLeft` starts node 3, where the growth used to end without it | The old demand was wrong. To the survivor that story looks like `nodesThatWereBeingAddedMayBeLeft`, where such a node holds the new shard's payments. The test now also demands the wait, and that `status` explains it |
 | Three expected failures of `MendingAtVersion4Test` passed once their orders finalized | An order of this release does finalize there, so those tests stay. One that 0.4.0 obeyed does not, so the three old stories are back as expected failures, and in the README |
 | `Resending` excused an acknowledged request if another body under its key was answered with its id | The old check was wrong, since a deposed leader's transaction can have the same id. But the excuse trusted the answers. It now needs the feed to hold the other transaction and not the first. What must survive, and every replay, is compared with the feed's whole transaction and not only its id |
+
+## The last changes
+
+Another reviewer that wrote none of them, a model, read each change to an existing test from f68a23e0 to 8eee8546. No checker of the fault test had changed. These were not as strict.
+
+| Change | What was done |
+|---|---|
+| `StripeRefundsTest` lost a story in which a fetched success ends a return that is 100 s old | The fix that removed it is safer, since such a fetch may have come before the return. The story is back as an expected failure, and passes with a return that is 400 s old |
+| `ForcedMapTest.unlessNoOtherNodeIsLeft` no longer started its three nodes together | It plays both ways |
+| `ArchitectureTest` lets `server.http` use `runtime` | It stays. Other layers have that edge, and it is no fault test |
+| `MovedNoticesTest` waits 0.7 of a day, where it waited 0.9 | It stays. The old timing relied on a notice that outlived its day, and `eachFactKeepsItsOwnDayThroughAMove` covers the overdue case |

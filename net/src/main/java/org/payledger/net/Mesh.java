@@ -11,9 +11,6 @@ import org.payledger.runtime.Loops;
 
 /** The {@link Network} of a node. Each loop has its own links, so sending takes no lock and no other thread. */
 public final class Mesh implements Network, Sockets.Acceptor {
-    /** The most loops that a node may have. */
-    public static final int MAX_LOOPS = 128;
-
     private final int self;
     private final Sockets sockets;
     private final Supplier<Grid> grid;

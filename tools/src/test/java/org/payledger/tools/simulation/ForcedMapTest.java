@@ -287,8 +287,9 @@ final class ForcedMapTest {
     }
 
     /** They can become whole only by reading shard 0, which waits for their word. */
-    @Test
-    void unlessNoOtherNodeIsLeft() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unlessNoOtherNodeIsLeft(boolean oneStartsLate) {
         try (var script = new Script(1)) {
             Cluster cluster = script.cluster;
             openAccounts(script);
@@ -303,9 +304,11 @@ final class ForcedMapTest {
 
             IntStream.of(0, 1).forEach(cluster::erase);
             script.start(0, 1);
-            script.runFor(30);
-            assertThat(script.node(2).report().problems()).as("while node 3, which may hold the new shard, is down")
-                    .anyMatch(problem -> problem.contains("start every node"));
+            if (oneStartsLate) {
+                script.runFor(30);
+                assertThat(script.node(2).report().problems()).as("while node 3, which may hold the new shard, is down")
+                        .anyMatch(problem -> problem.contains("start every node"));
+            }
             script.start(3);
             cluster.demand("the growth", () -> cluster.map().slots().shards() == 2);
             assertThat(script.callers.await(new ReadAccount(CUSTOMERS.getFirst(), null)).status()).isEqualTo(200);
