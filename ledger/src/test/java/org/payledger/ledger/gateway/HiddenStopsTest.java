@@ -227,6 +227,18 @@ final class HiddenStopsTest extends LedgerScript {
         grown.assertApplied(capture);
     }
 
+    @Test
+    @ExpectedToFail(value = "the shard has never seen the right time", withExceptions = Unavailable.class)
+    void soDoThoseThatAreAheadWhenItIsAddedAndThenJumpFurther() {
+        var grown = new SmallLedger(RuleVersion.V0_5);
+        grown.stop(0, 4 * DAY);
+        grown.moveToTheSecondShard();
+        Order capture = grown.captureOf("hold", 3600);
+        grown.stop(0, 6 * DAY);
+        grown.stop(0, 0);
+        grown.assertApplied(capture);
+    }
+
     /** Each month has two full stops and a wrong date, and the longest hold lives through all of those of its year. */
     @Test
     void whatIsKeptOfStopsAndJumpsEndsWithTheLongestHold() {

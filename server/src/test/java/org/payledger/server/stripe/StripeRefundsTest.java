@@ -211,6 +211,10 @@ class StripeRefundsTest extends StripeScript {
 
     @Test
     void aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents() {
+        closeAFetchedReturnBeforeItsFullEvents();
+    }
+
+    private void closeAFetchedReturnBeforeItsFullEvents() {
         var refund = sale().pay().refund(3_000);
         Instant created = Instant.ofEpochSecond(rig.account.second);
         rig.account.second++;
@@ -231,7 +235,7 @@ class StripeRefundsTest extends StripeScript {
     @ExpectedToFail(value = "the fetch may have come before those events", withExceptions = AssertionError.class)
     void norIfTheyAreUnderFiveMinutesOld() {
         rig.account.second = Instant.now().getEpochSecond() - 5;
-        aReturnThatALateThinEventShowedFirstIsNotListedAgainByTheFullEvents();
+        closeAFetchedReturnBeforeItsFullEvents();
     }
 
     /** Stripe dates its events in whole seconds, and by a clock that may be behind this node's. */
