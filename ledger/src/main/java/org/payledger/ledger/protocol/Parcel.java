@@ -30,4 +30,9 @@ public sealed interface Parcel {
     @Tag(21)
     @Since(5)
     record OfUse(int slot, long keyHigh, long period) implements Parcel {}
+
+    /** That the source lacks claims of these slots from before a time, though they are in their retention. */
+    @Tag(22)
+    @Since(5)
+    record OfPassedClaims(long before) implements Parcel {}
 }

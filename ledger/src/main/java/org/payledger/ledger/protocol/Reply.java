@@ -65,7 +65,7 @@ public sealed interface Reply {
     @Tag(6)
     record Claimed(int shard, long time, boolean parked) implements Reply {}
 
-    /** The claim is so old that this shard may have forgotten its result. */
+    /** The claim is so old that this shard may have forgotten it, or its result. */
     @Tag(7)
     record Forgotten() implements Reply {}
 

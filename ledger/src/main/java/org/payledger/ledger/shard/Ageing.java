@@ -35,6 +35,7 @@ public final class Ageing {
     }
 
     private final long lifeMicros;
+    private final long windowMicros;
     private final long toleranceMicros;
     private final List<Gap> gaps;
     private @Nullable Stopwatch last;
@@ -45,7 +46,8 @@ public final class Ageing {
     Ageing(LedgerRules rules, Stored stored, long floor) {
         this.floor = floor;
         lifeMicros = rules.keyLifeMicros();
-        toleranceMicros = rules.windowMicros() / TOLERANCES_PER_WINDOW;
+        windowMicros = rules.windowMicros();
+        toleranceMicros = windowMicros / TOLERANCES_PER_WINDOW;
         last = stored.last;
         loose = stored.loose;
         gaps = new ArrayList<>(stored.gaps);
@@ -141,7 +143,9 @@ public final class Ageing {
 
     /** Makes nothing older here than on the shard whose {@link #bequest} this is. The horizon may go back, unless it is held. */
     void allowFor(List<Gap> bequest, long now) {
-        List<Gap> theirs = bequest.stream().filter(gap -> gap.to() <= now).toList();
+        // After a long stop that shard's time may not have caught up yet. A key's life allows for a window of that.
+        List<Gap> theirs = bequest.stream().filter(gap -> gap.to() <= now || now - gap.from() > windowMicros)
+                .map(gap -> new Gap(gap.from(), Math.min(gap.to(), now))).toList();
         List<Gap> own = List.copyOf(gaps);
         long[] edges = Stream.concat(own.stream(), theirs.stream())
                 .flatMapToLong(gap -> LongStream.of(gap.from(), gap.to())).distinct().sorted().toArray();

@@ -26,10 +26,11 @@ final class KeyedOrders {
     private final EarlyNotices early;
     private final Moves moves;
     private final LostClaims lost;
+    private final PassedClaims passed;
     private final MessageDigest sha256 = Hashes.sha256();
 
     KeyedOrders(Header header, Territory territory, Journal journal, KeyBook keys, Orders orders, EarlyNotices early,
-            Moves moves, LostClaims lost) {
+            Moves moves, LostClaims lost, PassedClaims passed) {
         this.header = header;
         this.territory = territory;
         this.journal = journal;
@@ -38,6 +39,7 @@ final class KeyedOrders {
         this.early = early;
         this.moves = moves;
         this.lost = lost;
+        this.passed = passed;
     }
 
     Reply apply(KeyedCommand command) {
@@ -66,6 +68,7 @@ final class KeyedOrders {
 
     /** A claim that is being made can have no result yet, and its row takes the position of a transaction made now. */
     private Reply claimFirst(KeyedCommand command) {
+        if (passed.mayInclude(command)) return new Reply.Forgotten();
         if (header.parkedKeys > 0) early.giveUpIfOverdue(command.key());
         boolean sharesRow = header.follows(RuleVersion.V0_4);
         Reply reply = Reply.LATER;

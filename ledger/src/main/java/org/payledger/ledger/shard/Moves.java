@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.payledger.ledger.codec.Exact;
 import org.payledger.ledger.model.Digest;
 import org.payledger.ledger.model.KeyHash;
@@ -45,11 +46,13 @@ final class Moves {
     private final LostClaims lost;
     private final MoveLog log;
     private final InheritedGaps inherited;
+    private final PassedClaims passed;
     /** When this replica was last asked for claims. It is not replicated, and only decides when a janitor steps in. */
     private long copiedAt;
 
     Moves(Store store, Header header, Territory territory, AccountBook book, Postings postings, KeyBook keys,
-            KeyUses uses, EarlyNotices early, LostClaims lost, MoveLog log) {
+            KeyUses uses, EarlyNotices early, LostClaims lost, MoveLog log, PassedClaims passed) {
+        this.passed = passed;
         this.lost = lost;
         this.log = log;
         inherited = new InheritedGaps(store, header);
@@ -185,7 +188,7 @@ final class Moves {
         Rows.Page<ClaimRow> page = LiveClaims.page(keys, cursor.length == 0 ? RowKeys.slot(move.from()) : cursor,
                 isUnknown ? slot -> slot == KeyHash.UNKNOWN_SLOT : move::covers);
         List<Parcel> parcels = new ArrayList<>();
-        if (cursor.length == 0) parcels.add(gaps());
+        if (cursor.length == 0) parcels.addAll(ages(move));
         parcels.addAll(page.map(row -> new Parcel.OfClaim(RowKeys.keyOf(row.key()), row.value().claim())));
         if (!page.isLast()) return new Reply.Parcels(parcels, page.next());
         return new Reply.Parcels(parcels, !isUnknown && keys.hasClaimsOfUnknownSlots()
@@ -276,7 +279,7 @@ final class Moves {
         Rows.Page<Parcel> page = packedPage(cursor);
         List<Parcel> parcels = new ArrayList<>(page.map(Rows.Row::value));
         // The shard may have been down since its claims were copied, and this is the last that the target hears of it.
-        if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.add(gaps());
+        if (page.isLast() && header.follows(RuleVersion.V0_5)) parcels.addAll(ages(move));
         return new Reply.Parcels(parcels, page.next());
     }
 
@@ -289,7 +292,11 @@ final class Moves {
                 case Parcel.OfNotices(KeyHash key, ParkedPage page) -> early.unpack(key, page);
                 case Parcel.OfUse use -> uses.add(use.slot(), use.keyHigh(), use.period());
                 case Parcel.OfHome home -> promote(home, move.source());
-                case Parcel.OfGaps gaps -> inherited.take(gaps.gaps());
+                case Parcel.OfGaps gaps -> {
+                    inherited.take(gaps.gaps());
+                    passed.note(move, keys.horizon());
+                }
+                case Parcel.OfPassedClaims(long before) -> passed.note(move, before);
             }
         }
         return Reply.OK;
@@ -328,8 +335,10 @@ final class Moves {
         if (!header.follows(RuleVersion.V0_5)) early.pack(move, this::keepNotices);
     }
 
-    private Parcel gaps() {
-        return new Parcel.OfGaps(header.ageing.bequest(header.clock));
+    /** What the target needs to tell which keys have expired. */
+    private List<Parcel> ages(Move move) {
+        Parcel gaps = new Parcel.OfGaps(header.ageing.bequest(header.clock));
+        return Stream.concat(Stream.of(gaps), passed.parcel(move).stream()).toList();
     }
 
     private void keepNotices(byte[] key, Parcel parcel) {

@@ -41,6 +41,7 @@ public final class RowKeys {
     static final byte[] BACKFILL = {'B'};
     /** The shard's first time, before which it wrote no row. */
     static final byte[] BORN = {'b'};
+    static final byte[] PASSED_CLAIMS = {'P'};
     static final byte[] WAITED_FAILURES = {'f'};
 
     static final int SLOT_BYTES = 2;

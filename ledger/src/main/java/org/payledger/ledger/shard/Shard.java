@@ -121,8 +121,9 @@ public final class Shard {
                 oldParked, payments, anomalies, lost, reuse);
         orders = new Orders(header, book, journal, postings, holds, payments);
         moveLog = new MoveLog(store, header, territory);
-        moves = new Moves(store, header, territory, book, postings, keys, uses, early, lost, moveLog);
-        keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost);
+        PassedClaims passed = new PassedClaims(store, rules, header, uses);
+        moves = new Moves(store, header, territory, book, postings, keys, uses, early, lost, moveLog, passed);
+        keyed = new KeyedOrders(header, territory, journal, keys, orders, early, moves, lost, passed);
         keyedNotices = new KeyedNotices(header, journal, keyed, payments, early, anomalies, oldParked, reuse);
         accounts = new AccountReads(territory, book, history, holds, lost);
         replies = new Replies(header, journal, payments, holds);

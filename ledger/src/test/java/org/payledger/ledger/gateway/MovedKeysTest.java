@@ -1,6 +1,8 @@
 package org.payledger.ledger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +27,7 @@ final class MovedKeysTest {
     private static final long DAY = LedgerScript.DAY;
     private static final int HALF = SlotMap.SLOTS / 2;
 
-    private final World world = new World(1, LedgerRules.defaults(1), 2, 1);
+    private final World world = new World(1, LedgerRules.defaults(1), 2, 2);
 
     /** After 30 days of running, the stop has put the key beyond what the other source still knows. */
     @ParameterizedTest
@@ -52,6 +54,20 @@ final class MovedKeysTest {
     void alsoAStopThatComesAfterItsClaimWasCopied(boolean whileItsSlotIsPaused) {
         String key = paidOn(1);
         move(0);
+        moveWithAStop(5 * DAY, whileItsSlotIsPaused);
+        assertLasts(key, 32);
+    }
+
+    /** After over a week the source does not believe the date, so the stop is no gap there yet. */
+    @Test
+    void alsoAStopAfterWhichItsShardsTimeIsStillBehind() {
+        String key = paidOn(1);
+        move(0);
+        moveWithAStop(10 * DAY, false);
+        assertLasts(key, 32);
+    }
+
+    private void moveWithAStop(long micros, boolean whileItsSlotIsPaused) {
         var port = new HoldingPort(world.newPort());
         var held = port.hold(1, Command.Pack.class::isInstance);
         var moved = new Gateway(port, LedgerRules.defaults(1), world::map).moveSlots(HALF, SlotMap.SLOTS, 2);
@@ -60,11 +76,10 @@ final class MovedKeysTest {
             var moving = (Reply.Moving) world.send(1, new Command.BeginMove(HALF, SlotMap.SLOTS, 2));
             world.send(1, new Command.Pack(moving.move(), new byte[0]));
         }
-        stop(1, 5 * DAY);
+        stop(1, micros);
         release.run();
         world.await(moved);
         world.adoptMove(HALF, SlotMap.SLOTS, 2);
-        assertLasts(key, 32);
     }
 
     @Test
@@ -106,14 +121,64 @@ final class MovedKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its horizon cannot go back", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "its horizon cannot go back, so the key gets 503", withExceptions = AssertionError.class)
     void alsoIfTheOldTargetsHorizonHasPassedTheKey() {
+        String key = passedByItsTarget();
+        assertThatNoException().isThrownBy(() -> isReplayed(key));
+        assertLasts(key, 32 - 29);
+    }
+
+    @Test
+    void aKeyThatItsTargetHasPassedDoesNotPayAgain() {
+        String key = passedByItsTarget();
+        world.restart(2);
+        assertThat(isReplayed(key + "-2")).isFalse();
+        assertIsRefusedFor(key, 31 - 29);
+    }
+
+    @Test
+    void norOnceItHasMovedOn() {
+        String key = passedByItsTarget();
+        world.await(world.newGateway().moveSlots(HALF, SlotMap.SLOTS, 3));
+        world.adoptMove(HALF, SlotMap.SLOTS, 3);
+        assertIsRefusedFor(key, 31 - 29);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfItsSourceIsDownForAKeysLifeDuringTheMove(boolean whileItsSlotIsPaused) {
+        String key = paidOn(1);
+        move(0);
+        moveWithAStop(40 * DAY, whileItsSlotIsPaused);
+        assertIsRefusedFor(key, 31);
+    }
+
+    @Test
+    void aStopOfUnderAWindowDelaysNoExpiredKey() {
+        move(0);
+        String key = paidOn(1);
+        run(33 * DAY);
+        stop(1, DAY / 2);
+        move(1);
+        assertThat(isReplayed(key)).isFalse();
+    }
+
+    private String passedByItsTarget() {
         move(0);
         String key = paidOn(1);
         run(29 * DAY);
         stop(1, 5 * DAY);
         move(1);
-        assertLasts(key, 32 - 29);
+        return key;
+    }
+
+    private void assertIsRefusedFor(String key, int days) {
+        assertThatThrownBy(() -> isReplayed(key)).isInstanceOf(Unavailable.class);
+        run(days * DAY - DAY / 24);
+        assertThatThrownBy(() -> isReplayed(key)).isInstanceOf(Unavailable.class);
+        run(4 * DAY);
+        assertThat(isReplayed(key)).isFalse();
+        assertThat(isReplayed(key)).isTrue();
     }
 
     private void assertLasts(String key, int days) {
