@@ -24,6 +24,7 @@ final class SlotMover {
     private final Calls calls;
     /** When the present attempt began. */
     private long since;
+    private PooledGaps pooled = PooledGaps.NONE;
     private int pausedRows;
     private long pausedMicros;
 
@@ -32,9 +33,13 @@ final class SlotMover {
     }
 
     /** A mending waits for a moment with no move, so none begins meanwhile. It waits for a shard that is down anyway. */
-    CompletableFuture<Pause> move(int from, int to, int target) {
+    CompletableFuture<Pause> move(int from, int to, int target, int clusterVersion) {
+        CompletableFuture<PooledGaps> gathered = PooledGaps.gather(calls, clusterVersion);
         return Mender.unmended(calls, calls.shards(), true).thenCompose(due -> {
             if (!due.isEmpty()) throw Unavailable.whileMending(due.getFirst());
+            return gathered;
+        }).thenCompose(gaps -> {
+            pooled = gaps;
             return moveEach(from, to, target);
         });
     }
@@ -163,7 +168,7 @@ final class SlotMover {
     private CompletableFuture<Boolean> copy(Move move, Function<byte[], Query> query) {
         return pages(cursor -> calls.read(move.source(), query.apply(cursor)).thenCompose(
                 reply -> reply instanceof Reply.Parcels(List<Parcel> parcels, byte[] next)
-                        ? deliver(move, new Command.Unpack(move, parcels)).thenApply(_ -> progress(next))
+                        ? deliver(move, new Command.Unpack(move, pooled.widen(parcels))).thenApply(_ -> progress(next))
                         : completedFuture(reply)));
     }
 

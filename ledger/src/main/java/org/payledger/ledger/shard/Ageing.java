@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.payledger.ledger.model.LedgerRules;
 import org.payledger.ledger.protocol.Gap;
@@ -112,7 +109,7 @@ public final class Ageing {
 
     /** No more than the time that has passed since another. */
     long leastSince(long time, long now) {
-        return now - time - loose - lengthAfter(gaps, time);
+        return now - time - loose - Gap.lengthAfter(gaps, time);
     }
 
     /** What {@link #inherit} takes. It ends with the future, which this shard has not seen either. */
@@ -146,17 +143,9 @@ public final class Ageing {
         // After a long stop that shard's time may not have caught up yet. A key's life allows for a window of that.
         List<Gap> theirs = bequest.stream().filter(gap -> gap.to() <= now || now - gap.from() > windowMicros)
                 .map(gap -> new Gap(gap.from(), Math.min(gap.to(), now))).toList();
-        List<Gap> own = List.copyOf(gaps);
-        long[] edges = Stream.concat(own.stream(), theirs.stream())
-                .flatMapToLong(gap -> LongStream.of(gap.from(), gap.to())).distinct().sorted().toArray();
-        LongUnaryOperator unseenAfter = time -> Math.max(lengthAfter(own, time), lengthAfter(theirs, time));
+        List<Gap> most = Gap.mostOf(gaps, theirs);
         gaps.clear();
-        for (int i = 1; i < edges.length; i++) {
-            long from = edges[i] - (unseenAfter.applyAsLong(edges[i - 1]) - unseenAfter.applyAsLong(edges[i]));
-            if (from == edges[i]) continue;
-            if (!gaps.isEmpty() && gaps.getLast().to() == from) from = gaps.removeLast().from();
-            gaps.add(new Gap(from, edges[i]));
-        }
+        gaps.addAll(most);
         recount();
         dropPassedGaps(now);
     }
@@ -169,14 +158,6 @@ public final class Ageing {
     /** How much time the stopwatch has seen pass from the last entry to the next. */
     long seenUntil(@Nullable Stopwatch next) {
         return last != null && next != null && watchedUntil(next) ? Math.max(0, next.micros() - last.micros()) : 0;
-    }
-
-    private static long lengthAfter(List<Gap> gaps, long time) {
-        long length = 0;
-        for (Gap gap : gaps) {
-            length += Math.max(0, gap.to() - Math.max(gap.from(), time));
-        }
-        return length;
     }
 
     /** {@code unseen} may be negative, so that jitter between the two clocks cancels out. */

@@ -28,6 +28,7 @@ final class MovedKeysTest {
     private static final int HALF = SlotMap.SLOTS / 2;
 
     private final World world = new World(1, LedgerRules.defaults(1), 2, 2);
+    private int version = Gateway.VERSION_5;
 
     /** After 30 days of running, the stop has put the key beyond what the other source still knows. */
     @ParameterizedTest
@@ -42,11 +43,33 @@ final class MovedKeysTest {
         assertLasts(key, 32 - daysBefore);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "0, 30", "1, 30"})
+    void alsoAtVersion4(int source, int daysBefore) {
+        stayAtVersion4();
+        aKeyKeepsItsShardsDowntime(source, daysBefore);
+    }
+
     @Test
-    @ExpectedToFail(value = "under those rules a new shard takes only its first source's downtime", withExceptions = AssertionError.class)
-    void alsoAtVersion4() {
-        world.follow(RuleVersion.V0_4);
-        aKeyKeepsItsShardsDowntime(1, 0);
+    @ExpectedToFail(value = "under those rules a shard takes no gap from after its first time", withExceptions = AssertionError.class)
+    void alsoAStopDuringAGrowthAtVersion4() {
+        stayAtVersion4();
+        alsoAStopThatComesAfterItsClaimWasCopied(true);
+    }
+
+    @Test
+    void stopsDoNotAddUpAtVersion4() {
+        stayAtVersion4();
+        theSourcesStopsDoNotAddUp();
+    }
+
+    @Test
+    void aShardThatIsDownHoldsUpNoOthersMoveAtVersion4() {
+        stayAtVersion4();
+        String key = paidOn(0);
+        world.setReachable(1, false);
+        move(0);
+        assertThat(isReplayed(key)).isTrue();
     }
 
     @ParameterizedTest
@@ -70,7 +93,7 @@ final class MovedKeysTest {
     private void moveWithAStop(long micros, boolean whileItsSlotIsPaused) {
         var port = new HoldingPort(world.newPort());
         var held = port.hold(1, Command.Pack.class::isInstance);
-        var moved = new Gateway(port, LedgerRules.defaults(1), world::map).moveSlots(HALF, SlotMap.SLOTS, 2);
+        var moved = mover(port).moveSlots(HALF, SlotMap.SLOTS, 2);
         Runnable release = world.await(held);
         if (whileItsSlotIsPaused) {
             var moving = (Reply.Moving) world.send(1, new Command.BeginMove(HALF, SlotMap.SLOTS, 2));
@@ -204,8 +227,17 @@ final class MovedKeysTest {
         return world.await(world.newGateway().submit(key, topUp)).replayed();
     }
 
+    private void stayAtVersion4() {
+        world.follow(RuleVersion.V0_4);
+        version = RuleVersion.V0_4.number();
+    }
+
+    private Gateway mover(ShardPort port) {
+        return new Gateway(port, LedgerRules.defaults(1), world::map, () -> version);
+    }
+
     private void move(int source) {
-        world.await(world.newGateway().moveSlots(source * HALF, (source + 1) * HALF, 2));
+        world.await(mover(world.newPort()).moveSlots(source * HALF, (source + 1) * HALF, 2));
         world.adoptMove(source * HALF, (source + 1) * HALF, 2);
     }
 
