@@ -76,6 +76,12 @@ class SpreadsheetCsvTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"₹.100", "€.50", "-$ .5"})
+    void aPointRightAfterASignMayEndAnAbbreviation(String cell) {
+        refuses("row_id;amount\na;" + cell, "has a point right after its currency sign");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"-1 234,50 €", "€ -1'234.50", "-$ 1,234.50", "($1,234.50)", "$ (1\u202f234.50)",
             "1\u00a0234,50 € -", "\u22121\u2019234.5"})
     void signsAroundANumberAndSpacesBetweenItsGroupsAreRead(String cell) throws IOException {
