@@ -1,6 +1,6 @@
 # A shard that was added under wrong clocks refuses a capture once they are right (open)
 
-**Found by** the simulation of bare shards, in seed 22011242.
+**Found by** the simulation of bare shards, in seeds 22011242 and 22092834 of 100,000.
 
 **How it shows.** All clocks went four days ahead, and ledger time followed. A shard was added, and a hold of one day was placed on it. The clocks went further ahead, and were then put right. Every capture of the hold got 503.
 

@@ -80,9 +80,16 @@ final class KeyReuse {
         Cause.Earlier hold = ((Cause.Payment) payment.cause()).hold();
         long amount = PaymentTerms.of(payment).amount();
         boolean sameAmount = charge.amount() == amount || charge.captured() == amount;
-        return lead(charge.created(), payment.time() - (hold == null ? 0 : hold.micros())) > (sameAmount
-                ? rules.keyLifeMicros() / 2
-                : rules.windowMicros());
+        long began = payment.time() - (hold == null ? 0 : hold.micros());
+        long longest = rules.keyLifeMicros() / 2;
+        return lead(charge.created(), began) > (sameAmount ? longest : rules.windowMicros())
+                || leadByEvent(charge.created(), eventTime, began) > longest;
+    }
+
+    /** Like {@link #lead}, but it counts this shard's downtime too, as far as the processor's own times show that it has passed. */
+    private long leadByEvent(long created, long eventTime, long ledgerTime) {
+        if (!header.follows(RuleVersion.V0_5) || eventTime == 0) return 0;
+        return eventTime - created - (Math.max(header.clock, leaps.latestDate()) - ledgerTime);
     }
 
     /** Had such a fact come at once, it would have been given up before the payment came. */

@@ -55,16 +55,19 @@ final class ReusedKeysTest extends LedgerScript {
     }
 
     /** The key's shard has run for a key's life, and the payment's has not. */
-    @Test
-    void norDoesOneOfItsChargeThoughThePaymentsShardHasBeenDown() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7})
+    void norDoesOneOfItsChargeThoughThePaymentsShardHasBeenDown(int stops) {
         String cy = customer(3, 1000);
         long created = daysAgo(0);
         pay();
         sweepAfter(0);
-        world.pass(3 * DAY);
-        world.restart(3);
-        sweepAfter(0);
-        sweepAfter(30 * DAY);
+        for (int stop = 0; stop < stops; stop++) {
+            world.pass(3 * DAY);
+            world.restart(3);
+            sweepAfter(0);
+        }
+        sweepAfter((33 - 3 * stops) * DAY);
         assertThat(submit(key, payment(cy, shop, 100, 0)).replayed()).isFalse();
         assertIsOnlyListed(
                 new Notice.Refund(new Charge("", "ch", USD, 100, 100, created, true), REFUND, "", daysAgo(0)));
