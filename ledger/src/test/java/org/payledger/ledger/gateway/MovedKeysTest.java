@@ -60,7 +60,7 @@ final class MovedKeysTest {
     @Test
     void stopsDoNotAddUpAtVersion4() {
         stayAtVersion4();
-        theSourcesStopsDoNotAddUp();
+        assertStopsDoNotAddUp();
     }
 
     @Test
@@ -107,6 +107,10 @@ final class MovedKeysTest {
 
     @Test
     void theSourcesStopsDoNotAddUp() {
+        assertStopsDoNotAddUp();
+    }
+
+    private void assertStopsDoNotAddUp() {
         String key = paidOn(1);
         stop(0, 5 * DAY);
         stop(1, 5 * DAY);
